@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs one load without and with `[archive]`, in turn, and shows what archiving costs.
 
-Further options go to `pluck bench`.
+The run is then verified, also in each folder alone. Further options go to `pluck bench`.
 """
 
 import argparse
@@ -41,7 +41,7 @@ def measure(cluster: OwnCluster, load: list[str], is_out: bool) -> list[object]:
     rest = time.monotonic() - began
     time.sleep(LOOK_S)
     archived = sum(file.stat().st_size for file in folder.glob("*/*/*"))
-    return [
+    cells = [
         figures["refused"],
         ", ".join(f"{wait['p99_ms']:.0f}" for wait in figures["waits"].values() if wait),
         f"{cluster.objects('status')[0]['bytes_fetched'] / 1e6:.0f}",
@@ -49,6 +49,10 @@ def measure(cluster: OwnCluster, load: list[str], is_out: bool) -> list[object]:
         *(f"{sum(cluster.cpu_seconds(role)):.2f}" for role in ("archiver", "storage")),
         f"{rest:.1f}",
     ]
+    places = [["--archive", folder.with_name(name)] for name in "ab"] if archived else []
+    for place in [["--run", 1], *places]:
+        assert cluster.objects("verify", *place)[0]["records_checked"] == figures["saved"]
+    return [*cells, "; ".join(figures["failed_checks"]) or figures["saved"]]
 
 
 def main() -> None:
@@ -74,6 +78,7 @@ def main() -> None:
         "Archivers' CPU, s",
         "Storage's",
         "The rest took, s",
+        "Verified",
     )
     for is_on in [False, True] * options.rounds:
         with tempfile.TemporaryDirectory(dir=options.dir) as name:

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Fills and frees a cluster's disks many times in one run, with faults, and then audits each archive folder.
 
-The faults are killed and paused nodes, an outage of each folder, a corrupted copy and a cold start. It fails
+The faults are killed and paused nodes, an outage of each folder, a corrupted copy and cold starts. It fails
 if a folder alone lacks a saved decision or has a wrong sample. Its last line has the figures as JSON.
 """
 
@@ -51,6 +51,7 @@ same_filesystem = true
 # What happens to a decision that was due so long before or after a fault is put down to that.
 FAULT_MARGIN_S = 3
 FAULT_LENGTH_S = 2
+EARLY_COLD_START = 4
 
 
 def megabytes_in(folder: Path, pattern: str) -> float:
@@ -70,6 +71,7 @@ class Soak:
         self.stored: dict[Path, float] = {}
         self.written: dict[Path, float] = {}
         self.fullest = 0.0
+        self.cold_starts_s: list[float] = []
         self.ended = threading.Event()
 
     def fillings(self) -> float:
@@ -131,8 +133,10 @@ class Soak:
     def start_cold(self) -> None:
         with self.fault():
             self.cluster.on_each_host("down", "--keep-run", "--force", "--timeout", FAULT_LENGTH_S)
+            began = time.monotonic()
             self.cluster.on_each_host("up", "--detach")
             self.wait_for(lambda status: status["leader"] and not status["not_ready"])
+            self.cold_starts_s.append(round(time.monotonic() - began, 2))
 
     def wait_for(self, condition: Callable[[Any], object]) -> None:
         deadline = time.monotonic() + 120
@@ -149,7 +153,10 @@ class Soak:
         lookup = self.cluster.seconds("get", "--run", 1, "--json", 1 + status["archived"] // 2)
         figures = [self.fillings(), status["archive"]["lag_s"], self.fullest, memory, lookup * 1e3]
         logs = megabytes_in(self.options.folder, "state/logs/*")
-        print_row(status["saved"], *(f"{figure:.1f}" for figure in figures), f"{logs:.2f}")
+        tree = list(os.walk(self.options.folder / "state"))
+        folders = round(sum(megabytes_in(Path(folder), "*") for folder, *_ in tree))
+        files = sum(len(names) for *_, names in tree)
+        print_row(status["saved"], *(f"{figure:.1f}" for figure in figures), f"{logs:.2f}", folders, files)
         self.fullest = 0
 
     def make_faults(self, has_failed: Callable[[], bool]) -> None:
@@ -157,13 +164,15 @@ class Soak:
         planned: list[Callable[[], None]] = [
             functools.partial(self.take_away, folder) for folder in self.pair
         ]
-        planned += [self.corrupt_a_copy, self.start_cold]
-        planned += [self.fail_a_node] * (self.options.fillings - len(planned))
+        planned.append(self.corrupt_a_copy)
+        planned += [self.fail_a_node] * (self.options.fillings - len(planned) - 2)
         self.rng.shuffle(planned)
+        # None comes between these two, as it would hide a growth of memory.
+        planned.insert(EARLY_COLD_START, self.start_cold)
+        planned.append(self.start_cold)
         planned.append(self.ended.set)
-        print_heading(
-            "Records", "Fillings", "Lag, s", "Fullest, MB", "Memory, MB", "A lookup, ms", "Logs, MB"
-        )
+        sizes = ["Logs, MB", "All folders, MB", "Files"]
+        print_heading("Records", "Fillings", "Lag, s", "Fullest, MB", "Memory, MB", "A lookup, ms", *sizes)
         for number, fault in enumerate(planned):
             self.wait_for(lambda _: self.fillings() >= number + 0.5 or has_failed())
             self.print_trends()
@@ -225,7 +234,7 @@ def main() -> None:
         audit_folder(cluster.pluck, folder, traffic, answers)
     faults = [range(traffic.number_at(begin), traffic.number_at(end)) for begin, end in soak.faults]
     figures = {"fillings": soak.fillings(), "folder_mb": megabytes_in(soak.pair[0], "*/*/*")}
-    print(json.dumps({**figures, **answers.figures(faults)}))
+    print(json.dumps({**figures, "cold_starts_s": soak.cold_starts_s, **answers.figures(faults)}))
 
 
 if __name__ == "__main__":

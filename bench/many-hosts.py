@@ -3,17 +3,21 @@
 
 `run` does it all on this machine. On several, `init` writes a folder that you copy to each of them, `up` and
 `down` are given on each server, and `load` on the client. `run` and `load` pass further options on to
-`pluck bench`.
+`pluck bench`. `start` measures only the start of all hosts at once, on an otherwise idle machine.
 """
 
 import argparse
+import contextlib
 import json
+import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -58,17 +62,22 @@ def write_config(
     cluster.text("credentials")
 
 
-def start(cluster: OwnCluster, hosts: Sequence[str], options: argparse.Namespace) -> None:
-    def command(host: str) -> list[str]:
-        cores = options.control_cores if host.startswith("control") else options.data_cores
-        up = cluster.command("up", "--detach", "--host", host, "--timeout", START_LIMIT_S)
-        return ["taskset", "-c", cores, *up] if cores else up
+def up_command(cluster: OwnCluster, host: str, options: argparse.Namespace) -> list[str]:
+    cores = options.control_cores if host.startswith("control") else options.data_cores
+    up = cluster.command("up", "--detach", "--host", host, "--timeout", START_LIMIT_S)
+    return ["taskset", "-c", cores, *up] if cores else up
 
-    run_together([command(host) for host in hosts])
+
+def down_command(cluster: OwnCluster, host: str) -> list[str]:
+    return cluster.command("down", "--force", "--timeout", 0, "--host", host)
+
+
+def start(cluster: OwnCluster, hosts: Sequence[str], options: argparse.Namespace) -> None:
+    run_together([up_command(cluster, host, options) for host in hosts])
 
 
 def stop(cluster: OwnCluster, hosts: Sequence[str]) -> None:
-    run_together([cluster.command("down", "--force", "--timeout", 0, "--host", host) for host in hosts])
+    run_together([down_command(cluster, host) for host in hosts])
 
 
 def await_health(cluster: OwnCluster) -> Any:
@@ -149,6 +158,54 @@ def run(options: argparse.Namespace, bench_options: Sequence[str]) -> bool:
     return passed
 
 
+def count_sockets() -> int:
+    return int(Path("/proc/net/sockstat").read_text().split("TCP: inuse ")[1].split()[0])
+
+
+def cpu_seconds_in(folder: str) -> float:
+    """Of the processes that were given that folder, but for the simulated links."""
+    ticks = 0
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):  # It has ended.
+            command = (process / "cmdline").read_bytes()
+            if folder.encode() in command and b"\0link-" not in command:
+                ticks += sum(map(int, (process / "stat").read_text().split()[13:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def time_start(options: argparse.Namespace) -> None:
+    """Each host has a copy of the folder, since hosts that share one start in turn."""
+    with tempfile.TemporaryDirectory(dir=options.dir, prefix="pluck-hosts-") as top:
+        folder = Path(top, "client")
+        folder.mkdir()
+        cluster = OwnCluster(options.pluck, folder)
+        write_config(cluster, options, LOOPBACK_CONTROL, loopback_data(options.hosts))
+        copies = {
+            host: OwnCluster(options.pluck, shutil.copytree(folder, folder.with_name(host)))
+            for host in cluster.hosts()
+        }
+
+        def bring_up() -> None:
+            run_together([up_command(copy, host, options) for host, copy in copies.items()])
+            await_health(cluster)
+
+        try:
+            sockets, began = [count_sockets()], time.monotonic()
+            with ThreadPoolExecutor() as pool:
+                coming = pool.submit(bring_up)
+                while not coming.done():
+                    time.sleep(0.1)
+                    sockets.append(count_sockets())
+            coming.result()
+            took, status = time.monotonic() - began, cluster.objects("status")[0]
+            cpu = cpu_seconds_in(top)
+            print_heading("Hosts", "Ready, s", "Most sockets", "CPU-seconds", "Epoch", "Alarms")
+            cells = [f"{took:.1f}", max(sockets) - sockets[0], round(cpu), status["epoch"]]
+            print_row(options.hosts, *cells, "; ".join(status["alarms"]) or "none")
+        finally:
+            run_together([down_command(copy, host) for host, copy in copies.items()])
+
+
 def init(options: argparse.Namespace) -> None:
     """Consecutive hosts share a machine, as they would a rack."""
     data = [options.data[host * len(options.data) // options.hosts] for host in range(options.hosts)]
@@ -178,16 +235,19 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
         added = verbs.add_parser(name, help=purpose, allow_abbrev=False)
         if name == "run":
             added.add_argument("pluck", type=Path, nargs="+", help="the programs to measure in turn")
-        else:
-            added.add_argument("pluck", type=Path, help="the program")
+            return added
+        added.add_argument("pluck", type=Path, help="the program")
+        if name != "start":
             added.add_argument("folder", type=Path, help="for the configuration and the data")
         return added
 
     alone = verb("run", "start a cluster on loopback addresses, load it and delete it")
     alone.add_argument("--rounds", type=int, default=1, help="each with a new seed (%(default)s)")
     alone.add_argument("--client", type=Path, help="another program for `pluck bench` than the cluster's")
-    alone.add_argument("--dir", default="/dev/shm", help="where the data goes (%(default)s)")
-    alone.add_argument("--racks", type=int, default=0, help="for the hosts to lie in (none)")
+    cold = verb("start", "start a cluster on loopback addresses, count what that took and delete it")
+    for each in (alone, cold):
+        each.add_argument("--dir", default="/dev/shm", help="where the data goes (%(default)s)")
+        each.add_argument("--racks", type=int, default=0, help="for the hosts to lie in (none)")
     spread = verb("init", "write the configuration and credentials for several machines")
     spread.add_argument("--control", nargs=3, required=True, metavar="ADDRESS", help="a host each")
     spread.add_argument("--data", nargs="+", required=True, metavar="ADDRESS", help="they share the hosts")
@@ -195,11 +255,11 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     up, down = verb("up", "start this machine's hosts"), verb("down", "end them, whatever is unsaved")
     for each in (up, down):
         each.add_argument("address", help="this machine's, as it was given to init")
-    for each, hosts, period_ns in ((alone, 40, 10240), (spread, 200, 2560)):
+    for each, hosts, period_ns in ((alone, 40, 10240), (cold, 150, 10**6), (spread, 200, 2560)):
         shape = dict(hosts=hosts, modules=600, channels=1, period_ns=period_ns, buffer_s=10, base_port=15000)
         for name, usual in shape.items():
             each.add_argument(f"--{name.replace('_', '-')}", type=int, default=usual, help="(%(default)s)")
-    for each in (alone, up):
+    for each in (alone, cold, up):
         each.add_argument(
             "--control-cores", metavar="LIST", help="for the control hosts, as taskset takes it"
         )
@@ -216,8 +276,8 @@ def main() -> int:
     options, bench_options = parse()
     if options.verb in ("run", "load"):
         return 0 if (run if options.verb == "run" else load)(options, bench_options) else 1
-    if options.verb == "init":
-        init(options)
+    if options.verb in ("init", "start"):
+        (init if options.verb == "init" else time_start)(options)
         return 0
     cluster = OwnCluster(options.pluck, options.folder)
     if options.verb == "up":

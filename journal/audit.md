@@ -52,7 +52,7 @@ the limits on the size of both kinds of file, on the detector and on a decision,
 | `--part 010/100` was part 8 | Reading | Decimal |
 | Curly quotes, UTF-16 without a mark, gzip and a configuration in a pipe were refused without their cause | Files | The messages name it |
 | A decision file that shrank while it was played ended `submit` with SIGBUS | A file | A message, and status 1 |
-| Comments named rules, such as T6, that no page defined | Reading | `docs/promises.md` lists them |
+| Comments named rules, such as T6, that no page defined | Reading | `docs/internals/rules.md` lists them |
 
 On a real cluster the count stayed at 6 for 30 s after a storage node was destroyed, and then fell to 0. In one other try,
 the node was killed the moment that it had restarted, and the count ended as null, presumably since it had compared nothing yet.

@@ -1,7 +1,7 @@
 # The Python package, the installed library and `pluck check`
 
 Options here were compared on paper unless a figure is given. The figures are from a shared 32-core machine;
-docs/clients.md has them all.
+[times-of-the-interfaces.md](times-of-the-interfaces.md#python) has them all.
 
 ## Ctrl-C in a blocking C++ call
 

@@ -79,7 +79,7 @@ it saves next to nothing until the overload ends.
 Memory grows for about 12 s after any rise in rate, because the leader remembers a buffer's length of keys and fetched
 ranges. In the run of 50 million records it was flat, but for the storage nodes' index, which grew from 11 to 17 MB.
 A node gives back most of a backlog's memory 15 to 30 s after it, pausing for about 0.2 ms for each MB.
-In the 30-minute [soak](../docs/testing.md#the-soak) the leader went from 46 to 53 MB, a storage node from 6 to 10, and an etcd member from 18 to 36.
+In the 30-minute [soak](../docs/internals/testing.md#the-soak) the leader went from 46 to 53 MB, a storage node from 6 to 10, and an etcd member from 18 to 36.
 That passed the soak's rule, but etcd's rise [fails it in some runs](memory.md#etcd-still-fails-the-rule-in-some-runs).
 
 ## Separate machines (11)

@@ -65,3 +65,8 @@ A node to which no builder can connect at all is still waited for without end, a
 ## The slow leader
 
 Its refusals of 20 to 31% after the shards did not recur. With 30% of a core at 100 kHz, two runs refused nothing, and the longest wait was 1.2 s. In one of them the new leader took the rest of the run to catch up, at a load of 64.
+
+## Why accepted triggers wait for a wrong MTU
+
+Their samples exist only on that host, it keeps them, and mending the MTU saves them all. A time limit would turn a delay into a loss, so only an operator's `pluck exclude` gives them up.
+Dialling again with a small `TCP_MAXSEG` after two short-lived connections should end the wait without a loss. It is not built. It needs a way back to full segments, since congestion looks the same, and a test network without segmentation offload.

@@ -236,7 +236,7 @@ The rescuer's earlier copying began afresh whenever the oldest claim changed or 
 
 ## A stricter audit
 
-A model that changed none of the product did this. No limit, workload or timing was made more lenient. `docs/testing.md` has the rules.
+A model that changed none of the product did this. No limit, workload or timing was made more lenient. `the-tests-in-detail.md` has the rules.
 
 | Was | Is now | From |
 |---|---|---|

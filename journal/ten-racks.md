@@ -14,6 +14,8 @@ The third question: **does the finished code hold 200 kHz each time, what does t
 That left two more, which need 200 real storage nodes and a leader with cores of its own. **With the search for copies made cheaper, does the leader still stall and refuse when it gives up a lost rack,
 what leads its profile then, and do saved records read meanwhile?** And since the last two cold runs at 200 kHz missed the p99 of 250 ms: **does this build meet it with 4 clients, no profiler, and the records verified?**
 
+The last question: **does the code of 0.2.0 hold 200 kHz from 256 clients,** which the target names and only an earlier build was tried with?
+
 ## Method
 
 It is an emulation: every node is real, but 600 modules of one channel at 2,560 ns have 1/256 of the bytes. The machines are shared virtual ones of 8 cores, with a round trip of 2 ms or more.
@@ -117,3 +119,8 @@ No single function stood out enough for a small change.
 
 `pluck verify` of a 300th of that run failed all four times that it overlapped the faults under load, and took 15 to 21 s in place of 4. Its reasons were kept for two of them, with 31 and 41 faults. The 20 that each
 printed were packs whose copies could not be checked, since the lost rack did not answer. Just after the load, with the rack still cut off, the same four parts verified, with the same counts of fragments.
+
+## The release with 256 clients
+
+A fifth set of machines ran 7fb9f447 three times at 200 kHz for 30 s. All three missed: they saved 199, 103 and 189 kHz, refused 0, 2,798,591 and 27,859 decisions, and had a p99 of 457, 2,298 and 8,120 ms.
+Between the first two, bae1f6b saved only 47 of 80 kHz. So these machines may have been slower than the earlier sets, but a regression is not ruled out. No result of a verification was kept.

@@ -117,3 +117,23 @@ Only the data machines were picked, and that was a mistake: two control machines
 ## Not measured
 
 40 kHz on this build, a machine destroyed at 80 kHz, 20 kHz from a cold start with a sound leader, and the floor beside `hot`, `giants` and `flood`.
+
+## The summary that the manual had
+
+These are single runs of `full` at 20 kHz on simulated noise, unless stated. Ten slow machines of 160 were left out, and the leader was moved by hand to the one quick control machine.
+Waits are p50 / p99 / longest, in ms.
+
+| What | Target | Result | Pluck | Floor's p99 |
+|---|---|---|---|---|
+| `mixed` for 60 s | No `busy`; p99 150 ms, and 250 on all modules | **Met,** but not from a cold start | No `busy`; 57 / 98 / 170, and p99 115 on all modules | 129, and 180 |
+| 80 kHz for 30 s | No `busy`; p99 250 ms | **Missed** in the waits: the leader's thread | No `busy`; 168 / 768 / 907, and p99 822 on all modules | 384, and 429 |
+| The same from a cold start, on measured waveforms | | Held, but not verified | No `busy`; 71 / 158 / 241, and p99 166 on all modules | |
+| One machine destroyed | No `busy`; others' p99 within 1.5 times, and 2 s at most | **Met** | No `busy`; others 55 / 104 / 581 | |
+| `hot` | No `busy`; bystanders within 1.5 times | **Met** | No `busy`; bystanders' p99 113, and 105 alone | |
+| `giants` | No `busy`; within 1.5 times | **Met** | No `busy`; p99 115, and 98 without them | |
+| `flood` | Accepted triggers wait 4 s at most; normal 2 s after the backlog is saved | **Met** | 3.0 s; 0.7 s | |
+| Bytes between hosts, for each byte of the union | 0.5 | **Met** | 0.39, and 0.27 on measured waveforms | |
+| The same, where 30 readout nodes, 15 builders and 15 storage nodes each have a machine of 4 cores, at 4 kHz | 1.3; p99 150 ms | **Met,** not verified | 1.15; 51 / 83 / 403 | |
+| Packets a second from an idle data machine | 500 | **Not shown** | 674 in the first seconds after a start | |
+
+Three hot modules in one group are more than these machines' network can carry, and some of their triggers are then `busy`.

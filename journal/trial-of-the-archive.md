@@ -1,6 +1,6 @@
 # Trial of the archive
 
-A model that wrote none of the archive tried `pluck archive` and its readers against docs/archive.md. It ran 31 stories on real
+A model that wrote none of the archive tried `pluck archive` and its readers against the manual. It ran 31 stories on real
 processes, one small cluster at a time, on a machine at a load of 50 to 90. Both folders were always on one filesystem.
 The measure was the output and exit status of `get --json`, mostly with `list`, `replay` and `livetime` too: before the archive,
 then through the cluster and from each folder alone, followed by `verify`.

@@ -45,4 +45,14 @@ etcd node, a salvage that keeps records, Prometheus, and the example that plots 
 ## Since then
 
 Finds 1, 2 and 4 are fixed, each with a unit test, and so are 3 and the words for `salvage --empty`, without one. None was tried again on real processes.
-The manual now says that a command with nothing to change is entered too. The rest are open.
+The manual now says that a command with nothing to change is entered too.
+
+Later, each with a test:
+
+- 4: `down` has an entry.
+- 7: every empty copy begins with an entry that says so. All have one id and the earliest wins, so it shows a new time only if no copy was left. That needs no way to tell damage from deletion.
+- 8: an alarm may name links, and then accounts for the counted losses of those links alone. One alarm for each node would have hidden another link's fault.
+- 9: the exclusion of every link is critical.
+- 10: an entry keeps the time in which its alarm did not stand.
+
+Finds 5 ([641](bugs/641-what-submit-refuses-is-not-counted.md)) and 6 ([640](bugs/640-commands-that-change-nothing-are-entered.md)) are open.

@@ -41,13 +41,22 @@ c0bce061 gave up nothing under the same load. [Its author changed the rule](host
 
 **`slow_host` comes after the fault has ended,** since relief outlasts it, by up to 32 s. It said "slow for 12 s: it takes 9 ms, and others 8 ms". It now says that the host may only be relieved, but comes as late as before.
 
-These remain, and cost no data:
+These cost no data:
 
 - `recovering` says that a fault has just ended, also of a new one that has no alarm of its own and begins within 15 s of the last.
 - The history says "the cluster came up" after a restart of only the three etcd members.
 - `readout_silent` and `rack_silent` speak of gaps when only the monitor cannot reach those nodes.
 - `explain` calls a node "frozen or down" when congestion made a late trigger's claim come too late.
 - A porter's thread that is halted does not move the lead, as a shard's does. Triggers waited for the whole 6 s.
+
+## Since then
+
+- `recovering` covers an effect only while it goes on. Trends look back for 10 s and hide a pause, so the monitor also finds the alarms of its last poll alone. A new fault with under three calm polls before it still passes for the old one.
+- The history says that the cluster came up only at a first start or after `pluck down`.
+- A poll that misses a readout node which the leader calls reachable asks the leader again after 1.5 s. Its first answer would not do, since a leader takes 1 s to miss a node.
+- `slow_host` counts only until the last late part, so a short fault raises none. After a long one it still stands until the relief ends.
+- `explain` also names a late claim.
+- The halted porter is open ([642](bugs/642-a-leader-with-a-halted-porter-keeps-the-lead.md)).
 
 ## Not tried
 

@@ -32,6 +32,6 @@ foreach(name client ring)
   install(TARGETS public_${name} EXPORT PluckTargets)
 endforeach()
 
-write_basic_package_version_file(PluckConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(PluckConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT PluckTargets NAMESPACE Pluck:: DESTINATION lib/cmake/Pluck)
 install(FILES PluckConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/PluckConfigVersion.cmake DESTINATION lib/cmake/Pluck)

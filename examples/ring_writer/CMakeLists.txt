@@ -3,7 +3,7 @@ project(RingWriter LANGUAGES CXX)
 
 # Pluck's own tests include this folder, and then have its libraries already.
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(Pluck 0.1 REQUIRED)
+  find_package(Pluck 0.2 REQUIRED)
 endif()
 
 add_executable(ring_writer ring_writer.cpp)

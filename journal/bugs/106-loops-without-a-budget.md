@@ -35,6 +35,6 @@ The 150 ms were mostly the growth of two hash tables, and the 210 ms memory goin
 
 **Not measured, and still without a budget.** Thousands of readout nodes (`ModuleWatch`'s constructor is links times nodes); hundreds of silent nodes with narrowed claims; hundreds of draining runs; floods of status requests; thousands of modules that each wait for a retry; millions of gaps on a node that returns, which `ReturnFetch` sorts on the leader's thread; a standby that applies many full pages at once. By the fix for the kind each should cost a few takeovers at most.
 
-**Test.** `test_long_steps.py::test_a_step_that_is_slow_on_every_leader_is_left_to_finish`, and `step_meter_test.cpp`. The budgets of single loops have no test of their own. No test is expected to fail, since no remaining loop is known to depose a leader.
+**Test.** `test_long_steps.py::test_a_step_that_is_slow_on_every_leader_is_left_to_finish`, and `step_meter_test.cpp`. The budgets of single loops have no test of their own. `Sequencer.RequestsForTheStatusAreAnsweredWithinABudget` is expected to fail: a thousand requests that arrive together are all answered in one round, at more than a budget's work. The other remaining loops have no test, and none is known to depose a leader.
 
 **Cost.** One system call every 10 ms. For a minute after a slow step, the node that made it takes over later. With over 16,384 modules counted for each node, a Keep may go out a few reviews later.

@@ -36,7 +36,7 @@ lost by the time of the answer.
 
 **Cost.** None.
 
-**Left.** The simulator excuses more than [the manual](../../docs/clocks.md) allows, so it does not show that the manual holds in these cases:
+**Left.** The simulator excuses more than [the manual](../../docs/operate/links.md) allows, so it does not show that the manual holds in these cases:
 
 - Two wrong settings in a row, or one beside another fault of its links or node, excuse a gap with any reason but `excluded` and `readout_unreachable`. That reaches from
   a ring's length before the first until a ring's length, `link_wait_s` and 1 s after the clock is right, and further by its offsets. Only samples that were

@@ -22,6 +22,9 @@ stall the triggers behind it, and on long paths that did not hold. It concerns o
 **Reduced, in the model only.** Bursts on a fast path and uneven replies still overflow the queue, and no real path was measured again. The cap has only the bytes that were measured to be outside the queue, and 64 KiB more. [The entry](../a-cap-that-measures-the-path.md) has the figures, and the limit that stays. An earlier try was to stop growing once even the quickest of the latest replies has waited 10 ms. It passed the model's tests, and cut the connections' smoothed round trip from about 44 to 19 ms. Nothing was refused in four rounds.
 But one round still dropped 0.026%, and side by side with the old program its p99 was 1,040 and 1,367 ms, against 237 and 1,443. That shows no gain beyond the machine's noise, so it was not kept. It needs a quiet machine.
 
+**Tried since, in the model: a ramp after each lull.** Only 32, 64 or 128 KiB could be asked for beyond what was flowing, and each reply added from an eighth to all of its size to that. The twelve variants lost 8 to 40 replies
+in the bursts of the last test below, against 111. The best was 128 KiB and an eighth, which passed all other tests of the cap. None lost nothing. It was not kept, since every burst on every real path would start slowly, and that was not measured.
+
 **Test.** `Cap.FillsALongPathWithoutOverflowingAShallowQueue`, `Cap.BurstsOnALongPathOverflowNothing` and `Cap.GrowsAsFarAsALastingLoadNeeds`. `Cap.IsExpectedToFailToLoseNothingInBurstsOnAFastLongPath` pins what is left.
 
 **Cost.** On a long path with a deep queue a builder pulls 1 to 2% less, and a burst after a quiet time takes longer.

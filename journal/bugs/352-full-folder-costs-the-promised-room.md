@@ -17,7 +17,7 @@ A fixed few names were rejected, since ext4 chooses the block of a larger folder
 times a second, and where root's reserve is smaller than the ballast, it is the freeing that lets the triggers be saved. Neither was tried.
 
 **What remains.** The name's block may have had no spare name. Reasoned: with eight to a block that is about 1 in 3,000, and more beyond 128 blocks, or some 6,000 segments.
-Later names can also use the room up before the disk has any again. It then goes as before, which [storage.md](../../docs/storage.md#space) says.
+Later names can also use the room up before the disk has any again. It then goes as before, which [Storage in detail](../storage-in-detail.md#space) says.
 
 **Test.** `test_greedy_filler.py::test_a_folder_that_cannot_grow_into_roots_reserve_takes_accepted_triggers`. By hand, folders of 9 to 140 blocks, all full, passed 6 times of 6. One of two earlier tries failed, in which the links went on being made under running nodes, and two nodes had given up their names by the end of that.
 

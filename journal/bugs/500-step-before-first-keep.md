@@ -1,6 +1,6 @@
 # A step back goes unseen if it is over before new rings have a Keep
 
-Status: fixed
+Status: open
 
 **Found by** reading what [369](369-marks-after-two-cold-starts.md) had left, and then shown in the simulator.
 
@@ -17,6 +17,14 @@ with or without a cold start. If it names any, the rings stay shut for another 0
 
 **Cost.** A trigger on new rings waits for their first Keep, as its `accepted` did already. `Recorded::is_from_before_cold_start` is no longer used.
 
-**What remains,** by reasoning. A step goes unseen if the rings begin within 0.1 s of the last recorded time. So it does for a window that was fetched from the old rings, and whose record is still not logged at the new rings' first Keep. That takes a stall which outlasts the reboot.
+**What remains.** A step goes unseen if the rings begin within 0.1 s of the last recorded time. So it does for a window that was fetched from the old rings, and whose record is still not logged at the new rings' first Keep. That takes a stall which outlasts the reboot.
 
 **Test.** `AStepThatIsOverBeforeNewRingsHaveAKeepIsKnownToo` in `clock_steps_test.cpp`, and four mutations.
+
+## A fix of the rest, which was not kept
+
+Commit 3d7f0ba8 has it, and its version of this file has the other options. Each part names the rings that its samples came from, and new rings open only once a leader that etcd has confirmed has told them what earlier rings gave.
+Its three new scenarios pass, but the simulator's seeds 1149, 1499 and 1669 fail, and none was diagnosed. In 1499 an accepted trigger lacks 4 s under rapid replacements of etcd.
+The fix may cause that, since leaders that live only briefly never open the rings.
+
+`RingsThatBeginJustBeforeTheEndOfTheLastRecordKnowIt` shows the first case, and is expected to fail.

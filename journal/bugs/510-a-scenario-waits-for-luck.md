@@ -1,10 +1,10 @@
 # A scenario waits for luck while every disk fails
 
-Status: open
+Status: fixed
 
 **Found by** running `ARetryThatIsSoughtInTheLogWhileItsFirstAttemptIsSavedIsStillARetry` on more seeds. About one in a hundred waits 15 s in vain for `saved`. Its own six seeds pass.
 
 **Cause.** It waits while 60% of the reads of all disks fail. In the trace the record is committed, and the leader then checks its pack's copies again and again, as B2 asks while they are in doubt.
 No answer is wrong.
 
-**Fix.** Not tried. The scenario needs the errors only until both attempts have their numbers.
+**Fix.** The errors end once both attempts have their numbers or a final answer, which must take no longer than before. Both must then get a final answer, with one trigger.

@@ -8,12 +8,13 @@ Status: fixed
 
 **Cause.** A writer makes a gap final only once its time has come by the steady clock. But each order told it anew how far off the end was, by the hosts' clocks.
 
-**Fix.** The leader takes a window for over only when the steady time since its acceptance agrees. The writer likewise counts `link_wait_s` by the steady clock: by the host's,
+**First fix.** The leader takes a window for over only when the steady time since its acceptance agrees. The writer likewise counts `link_wait_s` by the steady clock: by the host's,
 it gave up on frames that were a moment from arriving.
 
 The writer could have kept the latest end that it was ever told. But an order that waits in a socket seems later than it is, and a gap would then hold up the samples behind it.
 
-**Limits.** A later leader has only the hosts' clocks. And if the links leap ahead for good, by more than the buffer and the hold, the writer waits before that gap while their
-later samples leave the ring. That was so for one link, and now is for all.
+**What that left.** A later leader had only the hosts' clocks. And if the links leapt ahead for good, the writer waited before that gap while their later samples left the ring.
 
-**Test.** `Dumps.OutlastClocksThatAreAheadForAMoment` and `Dump.WaitsForItsLinksAlthoughItsHostsClockIsAhead`.
+**Fix.** The host decides, and no sample waits for a gap: see [the design](../when-a-dumps-gap-is-final.md). The simulator no longer excuses a takeover.
+
+**Test.** `Dumps.OutlastClocksThatAreAheadForAMomentAndATakeoverInIt`, `Dumps.WaitForADeadHostAfterATakeoverUnderClocksThatAreAhead`, `Dumps.LackOnlyWhatTheirLinksLeapOverForGood`, and the tests of clocks in `writing_test.cpp`.

@@ -1,4 +1,4 @@
-// What a manifest says of one file of a volume. docs/archive.md has the format.
+// What a manifest says of one file of a volume. docs/reference/archive-format.md has the format.
 #pragma once
 
 #include <optional>

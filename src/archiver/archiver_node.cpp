@@ -15,7 +15,9 @@ constexpr Duration damage_alarm_length = 10min;
 constexpr Duration most_patience = 10min;
 
 std::string name_of(VolumeId volume) {
-  return fmt::format("volume {} of run {}", number_of(volume), run_of(volume));
+  return is_dump_volume(number_of(volume))
+             ? fmt::format("a dump of run {}", run_of(volume))
+             : fmt::format("volume {} of run {}", number_of(volume), run_of(volume));
 }
 
 class ArchiverNode final : public Machine {
@@ -164,7 +166,8 @@ class ArchiverNode final : public Machine {
     job.outcome.verified = result.verified;
     if (result.error) {
       ++failures_;
-      raise(failure_, fmt::format("{} is not archived yet: {}", name_of(job.outcome.volume), *result.error),
+      raise(failure_,
+            fmt::format("its last try to archive {} failed: {}", name_of(job.outcome.volume), *result.error),
             failure_alarm_length);
     } else {
       ++volumes_;

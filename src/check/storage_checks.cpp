@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "client/single_copies.h"
 #include "core/files.h"
 #include "core/mounts.h"
 #include "core/wording.h"
@@ -150,19 +151,25 @@ Finding check_spare_storage(const Config& config, const Host* host) {
                             : "saving goes on without any one storage host"};
 }
 
-Finding check_stored_copies(const ClusterStatus& status) {
+Finding check_stored_copies(const Config& config, const ClusterStatus& status) {
   if (!status.single_copy_blobs) {
     return {
         "stored", Verdict::note,
         "it is not known whether every page and pack has two copies; replace no disk until `pluck status` "
         "shows no single copies"};
   }
-  if (*status.single_copy_blobs > 0) {
+  if (count_unplanned_single_copies(config, status) > 0) {
     return {
         "stored", Verdict::fault,
         fmt::format("the storage nodes count {} without a second copy; replace no disk or host until `pluck "
                     "status` shows no single copies",
                     counted(*status.single_copy_blobs, "blob"))};
+  }
+  if (*status.single_copy_blobs > 0) {
+    return {"stored", Verdict::note,
+            fmt::format("all that is saved has two copies, but a dump that is not saved yet has {} with one; "
+                        "replace no disk or host until `pluck status` shows no single copies",
+                        counted(*status.single_copy_blobs, "blob"))};
   }
   return {"stored", Verdict::ok, "every page and pack has two copies"};
 }

@@ -12,7 +12,7 @@ Findings check_disks(const Host& host);
 /// Says which one host, or node, saving cannot do without. `host` is this one, or null on a client.
 Finding check_spare_storage(const Config& config, const Host* host);
 /// Says whether a running cluster could lose any one storage node now, and keep all that is saved.
-Finding check_stored_copies(const ClusterStatus& status);
+Finding check_stored_copies(const Config& config, const ClusterStatus& status);
 /// Writes and syncs a block as a storage node does, in a file that has no name, in the folder or else in the
 /// nearest one above it. Lack of room is no fault here.
 Result<> check_takes_blobs(const std::filesystem::path& folder);

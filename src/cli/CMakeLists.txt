@@ -18,4 +18,12 @@ target_link_libraries(pluck PRIVATE
   pluck_trigger
   pluck_verify
 )
-set_source_files_properties(command_line.cpp PROPERTIES COMPILE_DEFINITIONS PLUCK_VERSION="${PROJECT_VERSION}")
+
+# The header is written at each build, and now too, since the linter reads it before anything is built.
+set(version_header ${CMAKE_CURRENT_BINARY_DIR}/generated/built_version.h)
+set(write_version ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DVERSION=${PROJECT_VERSION}
+    -DOUTPUT=${version_header} -P ${PROJECT_SOURCE_DIR}/cmake/version.cmake)
+execute_process(COMMAND ${write_version} COMMAND_ERROR_IS_FATAL ANY)
+add_custom_target(pluck_version COMMAND ${write_version} BYPRODUCTS ${version_header} VERBATIM)
+add_dependencies(pluck pluck_version)
+set_source_files_properties(version.cpp PROPERTIES INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR}/generated)

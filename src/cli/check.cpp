@@ -7,6 +7,7 @@
 #include "check/storage_checks.h"
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "client/single_copies.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
@@ -39,10 +40,10 @@ std::optional<Finding> check_copies(const Config& config, std::span<const Sighti
   wait_until(
       [&] {
         status = client ? (*client)->status().value_or(ClusterStatus{}) : ClusterStatus{};
-        return status.single_copy_blobs.value_or(0) == 0;
+        return !status.single_copy_blobs || count_unplanned_single_copies(config, status) == 0;
       },
       repair_patience);
-  return check_stored_copies(status);
+  return check_stored_copies(config, status);
 }
 
 std::vector<NodeId> retired_nodes(const Config& config, std::span<const Sighting> sightings) {

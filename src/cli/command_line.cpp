@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <vector>
 
+#include "cli/version.h"
 #include "config/load.h"
 #include "output/standard_output.h"
 
@@ -51,7 +52,7 @@ CommandLine::CommandLine()
     : app_("Pluck turns each trigger decision into one exact, saved record.", "pluck") {
   app_.require_subcommand(0, 1);
   app_.fallthrough();
-  app_.set_version_flag("--version", "pluck " PLUCK_VERSION);
+  app_.set_version_flag("--version", program_version());
   app_.add_option("-c,--config", config_file_, "The configuration file (default pluck.toml)")
       ->envname("PLUCK_CONFIG")
       ->type_name("FILE")

@@ -103,10 +103,7 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
             printable(decision.key) + (decision.type.empty() ? "" : ", of type " + printable(decision.type)));
   print_row("Window", fmt::format("{}from {} before to {} after {}", decision.dump ? "a dump, " : "",
                                   in_words(decision.before), in_words(decision.after), in_utc(decision.t)));
-  RangeSet<ModuleId> modules;
-  for (const ModuleId module : record.accepted.modules) {
-    modules.add({module, module + 1});
-  }
+  const auto modules = as_ranges<ModuleId>(record.accepted.modules);
   print_row("Modules", fmt::format("{}. {}", list_ranges(modules), explanation.selection));
 }
 

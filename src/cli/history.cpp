@@ -19,12 +19,14 @@ struct Options {
 };
 
 void print_json(const LogbookEntry& entry) {
+  const std::optional<Duration> lasted = entry.lasted();
   const Json line{{"kind", entry.kind},
                   {"severity", entry.severity.empty() ? Json() : Json(entry.severity)},
                   {"text", entry.text},
                   {"raised", nanoseconds(entry.raised)},
                   {"cleared", entry.cleared ? Json(nanoseconds(*entry.cleared)) : Json()},
-                  {"times", entry.times}};
+                  {"times", entry.times},
+                  {"lasted_s", lasted ? Json(seconds(*lasted)) : Json()}};
   print_bulk(json_text(line) + "\n");
 }
 
@@ -34,11 +36,12 @@ void print_row(std::string_view time, std::string_view length, std::string_view 
 
 void print_readable(const LogbookEntry& entry) {
   std::string length = entry.cleared ? "" : "not over";
-  if (entry.cleared > entry.raised) {
-    length = length_in_words(*entry.cleared - entry.raised);
+  if (const Duration lasted = entry.lasted().value_or(0ns); lasted > 0ns) {
+    length = length_in_words(lasted);
   }
+  const std::string until = entry.cleared ? "until " + second_in_utc(*entry.cleared) : "so far";
   print_row(second_in_utc(entry.raised), length, entry.kind,
-            entry.times > 1 ? fmt::format("{} times: {}", entry.times, entry.text) : entry.text);
+            entry.times > 1 ? fmt::format("{} times {}: {}", entry.times, until, entry.text) : entry.text);
 }
 
 Result<> show_history(const Config& config, const Options& options) {

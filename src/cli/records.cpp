@@ -1,6 +1,9 @@
 // pluck list and pluck get
 #include <fmt/ranges.h>
 
+#include <map>
+#include <tuple>
+
 #include "cli/read_options.h"
 #include "cli/reading.h"
 #include "core/wording.h"
@@ -17,7 +20,8 @@ std::string describe_record(const Record& record) {
                      in_utc(decision.t), seconds(record.window().size()) * 1e6,
                      record.complete() ? "complete" : "incomplete", printable(decision.key),
                      decision.type.empty() ? "" : " (" + printable(decision.type) + ")",
-                     record.is_dump() ? "dump of " : "", fmt::join(record.accepted.modules, ","));
+                     record.is_dump() ? "dump of " : "",
+                     fmt::join(range_names(as_ranges<ModuleId>(record.accepted.modules)), ","));
 }
 
 std::string describe_decision(const Record& record) {
@@ -32,11 +36,18 @@ std::string describe_fragments(const Record& record, const Geometry& detector) {
   std::string text = fmt::format(
       "{:10}{} links, each with a {} of {} samples from sample {}\n", "", record.fragments(detector),
       record.stretch() == record.window() ? "window" : "stretch", samples.size(), samples.begin);
+  std::map<std::tuple<decltype(samples.begin), decltype(samples.size()), std::string_view>, RangeSet<LinkId>>
+      alike;
   for (const Gap& gap : gaps_within(samples, record.missing)) {
     if (links.empty() || links.contains(gap.link)) {
-      text += fmt::format("{:10}link {} lacks {} from sample {}: {}\n", "", gap.link, gap.range.size(),
-                          gap.range.begin, name_of(gap.reason));
+      alike[{gap.range.begin, gap.range.size(), name_of(gap.reason)}].add({gap.link, gap.link + 1});
     }
+  }
+  for (const auto& [gap, lacking] : alike) {
+    const auto& [first, count, reason] = gap;
+    const bool is_one = lacking.ranges.size() == 1 && lacking.ranges[0].size() == 1;
+    text += fmt::format("{:10}{} {} {} {} from sample {}: {}\n", "", is_one ? "link" : "links",
+                        list_ranges(lacking), is_one ? "lacks" : "lack", count, first, reason);
   }
   return text;
 }

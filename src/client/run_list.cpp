@@ -1,10 +1,19 @@
 #include "client/run_list.h"
 
+#include "log/volumes.h"
+
 namespace pluck {
 namespace {
 
 constexpr uint64_t first_reach = 16;
 constexpr uint64_t reach_factor = 4;
+
+/// Of a volume that lists a loss, the storage nodes keep what they have until that is accepted.
+bool has_gone_to_archive(const LogState& state, RunNumber run) {
+  RangeSet<VolumeId> gone = state.volumes.lacking();
+  gone.add(state.volumes.freed.volumes);
+  return state.archived.contains(run) || whole_runs_in(gone).contains(run);
+}
 
 class RunLister {
  public:
@@ -223,9 +232,9 @@ class RunLister {
     const LogState& state = head_.state;
     const RunPhase phase = phase_of(summary.run);
     summary.phase = phase;
-    summary.samples = is_released(state, summary.run)        ? released
-                      : state.archived.contains(summary.run) ? archived
-                                                             : stored;
+    summary.samples = is_released(state, summary.run)           ? released
+                      : has_gone_to_archive(state, summary.run) ? archived
+                                                                : stored;
     summary.is_cut_short = state.cut_short.contains(summary.run);
     if (!summary.started_at || !summary.saved || (!summary.stopped_at && !is_open(phase))) {
       summary.lacks =

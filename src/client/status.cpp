@@ -12,6 +12,8 @@ namespace {
 /// A round ends when nobody has answered for this long, so a large cluster on few cores gets more time.
 constexpr Duration quiet_limit = 750ms;
 constexpr Duration round_limit = 10s;
+/// By then a leader has missed a readout node that is silent.
+constexpr Duration leader_notices = 1500ms;
 
 /// Committed counts only grow, so the highest are the latest.
 auto knowledge(const TriggerStatus& status) {
@@ -55,6 +57,7 @@ void StatusPoll::start(StatusDetail detail, NodeFilter filter) {
   triggers_.assign(config_.nodes_of(Role::trigger).size(), std::nullopt);
   links_.assign(config_.nodes_of(Role::readout).size(), {});
   retired_etcd_.reset();
+  asked_again_.reset();
   started_at_ = heard_at_ = world_.now();
   during_.begin = during_.end = world_.clock();
   finished_ = false;
@@ -114,7 +117,7 @@ bool StatusPoll::on_message(Peer peer, const Message& message) {
          triggers_[node.index] = std::move(status);
        }));
   during_.end = world_.clock();  // The wait for silent nodes would hide a clock that is ahead.
-  if (!had_answered && has_answered(node)) {
+  if (!had_answered && has_answered(node) && asked_again_.value_or(node.id) == node.id) {
     --awaited_;
     heard_at_ = world_.now();
   }
@@ -125,10 +128,55 @@ bool StatusPoll::has_answered(const Node& node) const {
   return reports_[node.id.value] && (node.role != Role::trigger || triggers_[node.index]);
 }
 
+/// The readout nodes that do not answer, though the leader calls all their modules reachable.
+std::vector<NodeId> StatusPoll::disputed(const ClusterStatus& status) const {
+  if (!status.leader || !status.trigger || status.trigger->modules.size() != config_.detector.modules) {
+    return {};
+  }
+  std::set<uint32_t> missed;
+  for (LinkId link; link.value < config_.detector.links(); ++link) {
+    if (!status.trigger->modules[config_.detector.module_of(link).value].reachable) {
+      missed.insert(config_.readout_of(link));
+    }
+  }
+  std::vector<NodeId> nodes;
+  for (const Node& node : config_.nodes_of(Role::readout)) {
+    if (is_asked(node) && !has_answered(node) && !missed.contains(node.index)) {
+      nodes.push_back(node.id);
+    }
+  }
+  return nodes;
+}
+
+/// The leader may have answered before it missed them, so it is asked once more. `never` once that is
+/// settled.
+Instant StatusPoll::settle_dispute() {
+  ClusterStatus status;
+  find_best_trigger(status);
+  if (asked_again_ || !status.leader || disputed(status).empty()) {
+    return never;
+  }
+  if (world_.now() < started_at_ + leader_notices) {
+    return started_at_ + leader_notices;
+  }
+  const Node& leader = config_.node(*status.leader);
+  asked_again_ = leader.id;
+  awaited_ = 1;
+  reports_[leader.id.value].reset();
+  triggers_[leader.index].reset();
+  heard_at_ = world_.now();
+  on_open(peer_of(leader));
+  return heard_at_ + quiet_limit;
+}
+
 Instant StatusPoll::step() {
-  const Instant deadline = std::min(heard_at_ + quiet_limit, started_at_ + round_limit);
+  const Instant deadline =
+      std::min(heard_at_ + quiet_limit, asked_again_ ? never : started_at_ + round_limit);
   if (finished_ || (awaited_ > 0 && world_.now() < deadline)) {
     return finished_ ? never : deadline;
+  }
+  if (const Instant due = awaited_ > 0 ? settle_dispute() : never; due != never) {
+    return due;
   }
   finished_ = true;
   // An answer that came late would pass for one of the next round.
@@ -147,6 +195,9 @@ ClusterStatus StatusPoll::result() const {
   }
   find_best_trigger(status);
   find_retired(status);
+  if (asked_again_) {
+    status.heard_by_leader = disputed(status);
+  }
   for (const Node& node : config_.nodes) {
     if (status.is_retired(node.id)) {
       continue;

@@ -33,6 +33,10 @@ struct ClusterStatus {
   std::optional<Error> refusal;   ///< As SocketWorld::refusal. StatusPoll leaves it to its owner.
   TimeRange during;               ///< When the nodes were asked and answered, by this host's clock.
 
+  /// The silent readout nodes that the leader still hears, ascending. Only the asking host is cut off from
+  /// them.
+  std::vector<NodeId> heard_by_leader;
+
   // Not with StatusDetail::brief.
   std::optional<StageTimes> stages;
   std::vector<std::optional<NetworkCounts>> network;  ///< By NodeId.
@@ -69,6 +73,8 @@ class StatusPoll final : public Machine {
  private:
   bool is_asked(const Node& node) const { return node.role != Role::link && (!filter_ || filter_(node)); }
   bool has_answered(const Node& node) const;
+  std::vector<NodeId> disputed(const ClusterStatus& status) const;
+  Instant settle_dispute();
   void find_best_trigger(ClusterStatus& status) const;
   void find_retired(ClusterStatus& status) const;
 
@@ -86,6 +92,7 @@ class StatusPoll final : public Machine {
   TimeRange during_;
   Instant started_at_;
   Instant heard_at_;
+  std::optional<NodeId> asked_again_;
   bool finished_ = true;
 };
 

@@ -45,7 +45,7 @@ constexpr std::array all_profiles{
 };
 
 constexpr std::string_view pattern = R"(# Pluck's "{name}" profile: {purpose}.
-# Keys that are commented out are optional. docs/configuration.md describes them all.
+# Keys that are commented out are optional. docs/reference/configuration.md describes them all.
 
 [detector]
 modules = {modules}
@@ -80,12 +80,12 @@ base_port = {base_port}
 # Parts of the backlog that only triggers of one type may use.
 # shares = {{ beam = 0.2 }}
 
-# Two folders on different disks, to which records move by themselves. See docs/archive.md.
+# Two folders on different disks, to which records move by themselves. See docs/operate/archive.md.
 # [archive]
 # dirs = ["/mnt/first/archive", "/mnt/second/archive"]
 
 [links]
-# "udp" has the link nodes receive real links' packets. See docs/links.md.
+# "udp" has the link nodes receive real links' packets. See docs/operate/links.md.
 # source = "simulated"
 
 [simulation]
@@ -97,7 +97,7 @@ seed = {seed}
 
 constexpr std::string_view example_hosts =
     R"(# Without [[host]] tables, every node runs on this machine and listens on loopback only. With them, the counts
-# in [cluster] may be left out. See docs/deployment.md.
+# in [cluster] may be left out. See docs/operate/deployment.md.
 #
 # [[host]]
 # name = "daq{1..3}"
@@ -108,7 +108,7 @@ constexpr std::string_view example_hosts =
 )";
 
 constexpr std::string_view hosts_pattern =
-    R"(# Put your machines' names here. A name that does not resolve needs an `address`. See docs/deployment.md.
+    R"(# Put your machines' names here. A name that does not resolve needs an `address`. See docs/operate/deployment.md.
 # The control hosts' storage nodes keep the log, and the others keep the samples.
 [[host]]
 name = "control1"

@@ -33,17 +33,14 @@ DumpHost::DumpHost(World& world, const Config& config, uint32_t readout, DumpSou
     if (share.unwritten.empty()) {
       dropped_.push_back(share);
     } else {
-      add_share(share.name, share.synced, SamplesByLink(share.unwritten))
-          .order({SamplesByLink(share.unwritten)}, world.now() + (share.ends_at - world.clock()));
+      add_share(share).order({SamplesByLink(share.unwritten)}, 0s);
     }
   }
   secure();
 }
 
-DumpShare& DumpHost::add_share(const ShareName& name, std::optional<uint32_t> synced,
-                               const SamplesByLink& unwritten) {
-  return shares_
-      .emplace_back(std::piecewise_construct, std::tuple(name), std::tuple(tools_, name, synced, unwritten))
+DumpShare& DumpHost::add_share(const StandingShare& share) {
+  return shares_.emplace_back(std::piecewise_construct, std::tuple(share.name), std::tie(tools_, share))
       .second;
 }
 
@@ -68,21 +65,26 @@ std::optional<SamplesByLink> DumpHost::wanted_by(const DumpOrder& order) const {
   return is_own || !order.has_rings ? std::optional(std::move(wanted)) : std::nullopt;
 }
 
-/// A share that this memory does not know has no manifests if the window began in its time. Nor are any worth
-/// a search while the rings have the beginning.
-std::optional<uint32_t> DumpHost::synced_before(const DumpOrder& order, const SamplesByLink& wanted) const {
+StandingShare DumpHost::recall(const DumpOrder& order, const SamplesByLink& wanted) const {
   if (!order.has_rings) {
-    return std::nullopt;
+    return {order.share};
   }
-  if (const auto known = std::ranges::find(dropped_, order.share, &StandingShare::name);
-      known != dropped_.end()) {
-    return known->synced;
+  const auto known = std::ranges::find(dropped_, order.share, &StandingShare::name);
+  return known != dropped_.end() ? *known : StandingShare{order.share, synced_before(wanted)};
+}
+
+/// A share that this memory does not know has no manifests if all its windows began in its time. Nor are any
+/// worth a search while the rings have the beginning.
+std::optional<uint32_t> DumpHost::synced_before(const SamplesByLink& wanted) const {
+  SampleIndex beginning{INT64_MAX};
+  for (const auto& [link, samples] : wanted.sets()) {
+    beginning = std::min(beginning, samples.ranges.front().begin);
   }
-  const bool is_new = std::ranges::any_of(wanted.sets(), [this](const auto& entry) {
+  const bool is_new = std::ranges::any_of(wanted.sets(), [&](const auto& entry) {
     const Ring ring = tools_.source.ring_of(entry.first);
     const SampleIndex oldest = std::max(ring.started(), ring.written() - ring.slots() * frame_samples);
     const SampleIndex led = std::max(ring.started(), tools_.config.detector.sample_from(led_since_.value()));
-    return ring.started() > SampleIndex{0} && std::min(oldest, led) <= entry.second.ranges.front().begin;
+    return ring.started() > SampleIndex{0} && std::min(oldest, led) <= beginning;
   });
   return is_new ? std::optional(0U) : std::nullopt;
 }
@@ -119,14 +121,14 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
         known != before.end()) {
       shares_.splice(shares_.end(), before, known);
     } else {
-      add_share(order.share, synced_before(order, samples));
+      add_share(recall(order, samples));
       std::erase_if(dropped_, [&](const StandingShare& share) { return share.name == order.share; });
     }
     shares_.back().second.order({std::move(samples), order.has_rings, order.most_gaps},
-                                world_.now() + std::clamp(order.ends_in, -longest_wait, longest_wait));
+                                std::clamp(order.ends_in, -longest_wait, longest_wait));
   }
   for (const auto& [name, share] : before) {
-    dropped_.push_back({name, share.synced()});
+    dropped_.push_back({name, share.synced(), {}, share.clock().schedule()});
     has_changed_ = true;
   }
   secure();
@@ -149,10 +151,11 @@ void DumpHost::secure() {
   std::map<ModuleId, SampleSet> claims;
   for (const auto& [name, share] : shares_) {
     if (name.readout == readout_) {
-      standing.shares.push_back({name, share.synced(), share.unwritten().stretches(),
-                                 world_.clock() + (share.ends_at() - world_.now())});
+      standing.shares.push_back(
+          {name, share.synced(), share.unwritten().stretches(), share.clock().schedule()});
     }
-    for (const auto& [link, samples] : share.unwritten().sets()) {
+    const SamplesByLink claimed = share.clock().worth_claiming(share.unwritten());
+    for (const auto& [link, samples] : claimed.sets()) {
       claims[tools_.config.detector.module_of(link)].add(samples);
     }
   }

@@ -29,9 +29,9 @@ class DumpHost {
   using Shares = std::list<std::pair<const ShareName, DumpShare>>;
 
   std::optional<SamplesByLink> wanted_by(const DumpOrder& order) const;
-  std::optional<uint32_t> synced_before(const DumpOrder& order, const SamplesByLink& wanted) const;
-  DumpShare& add_share(const ShareName& name, std::optional<uint32_t> synced,
-                       const SamplesByLink& unwritten = {});
+  StandingShare recall(const DumpOrder& order, const SamplesByLink& wanted) const;
+  std::optional<uint32_t> synced_before(const SamplesByLink& wanted) const;
+  DumpShare& add_share(const StandingShare& share);
   void secure();
   DumpReports reports() const;
 

@@ -40,28 +40,28 @@ void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const DumpShar
 
 }  // namespace
 
-DumpShare::DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced,
-                     SamplesByLink unwritten)
+DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
     : tools_(tools),
-      name_(name),
+      name_(known.name),
       began_(tools.world.now()),
-      census_(tools.world, tools.stores, DumpSeries::of(name.volume, name.run_id), name.readout),
-      writer_(std::in_place, tools, census_, name, ManifestChain{}, synced.value_or(0)),
+      clock_(tools, known.schedule),
+      census_(tools.world, tools.stores, DumpSeries::of(name_.volume, name_.run_id), name_.readout),
+      writer_(std::in_place, tools, census_, clock_, name_, ManifestChain{}, known.synced.value_or(0)),
       copied_at_(began_) {
-  if (synced != 0U) {
-    search_ = {synced, std::move(unwritten), tools.world.clock()};
+  if (known.synced != 0U) {
+    search_ = {known.synced, SamplesByLink(known.unwritten), tools.world.clock()};
   } else {
     synced_ = 0;
   }
 }
 
-void DumpShare::order(Terms terms, Instant ends_at) {
-  ends_at_ = ends_at;
+void DumpShare::order(Terms terms, Duration ends_in) {
   if (terms != terms_) {
     terms_ = std::move(terms);
+    clock_.order(terms_.has_rings ? terms_.wanted : SamplesByLink{}, ends_in);
     follow_writer();
   }
-  writer_->want(to_write(), ends_at_);
+  writer_->want(to_write());
 }
 
 SamplesByLink DumpShare::to_write() const {
@@ -87,7 +87,7 @@ bool DumpShare::is_covered() const {
 /// For a new writer, a new head, new terms, or the end of the search.
 void DumpShare::follow_writer() {
   const ManifestChain& chain = writer_->chain();
-  writer_->want(to_write(), ends_at_);
+  writer_->want(to_write());
   unwritten_ = to_write() - chain.covered();
   followed_head_ = chain.head() ? std::optional(chain.head()->blob.id) : std::nullopt;
   if (!search_ && followed_head_) {
@@ -120,7 +120,7 @@ void DumpShare::review() {
   if (writer_->is_idle() && (!search_ || is_covered())) {
     watch_copies();
     if (!contents_ && !walk_) {
-      list_contents();
+      writer_->chain().lacks_twin() ? writer_->store_twin() : list_contents();
     }
     walk();
   }
@@ -192,7 +192,7 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
                                   const DumpManifest& manifest) { chain->salvage(blob, manifest, lost); },
            .on_end =
                [this, chain] {
-                 writer_.emplace(tools_, census_, name_, std::move(*chain), writer_->next_count());
+                 writer_.emplace(tools_, census_, clock_, name_, std::move(*chain), writer_->next_count());
                  follow_writer();
                }};
   for (const EarlierManifest& earlier : writer_->chain().head().value().manifest.earlier) {
@@ -219,7 +219,8 @@ void DumpShare::list_contents() {
                                      const DumpManifest& each) { add_gaps(*contents, each.gaps, terms_); },
            .on_end = on_end};
   if (const std::optional<Head>& head = writer_->chain().head()) {
-    contents->manifests = {head->manifest.as_head(head->blob)};
+    contents->manifests = {head->manifest.as_head(head->blob),
+                           head->manifest.as_head(writer_->chain().twin().value())};
     for (const EarlierManifest& earlier : head->manifest.earlier) {
       if (earlier.has_gaps) {
         walk_->left.push_back(earlier.blob);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "dump/share_writer.h"
+#include "dump/standing_orders.h"
 
 namespace pluck {
 
@@ -16,8 +17,7 @@ namespace pluck {
 /// a chain without them and starts a writer on that, which lists their samples as gaps.
 class DumpShare {
  public:
-  /// `synced` is how many manifests there are, if that is known. None of them has any of `unwritten`.
-  DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced, SamplesByLink unwritten);
+  DumpShare(DumpTools tools, const StandingShare& known);
 
   struct Terms {
     SamplesByLink wanted;
@@ -26,15 +26,15 @@ class DumpShare {
 
     friend bool operator==(const Terms&, const Terms&) = default;
   };
-  void order(Terms terms, Instant ends_at);
+  void order(Terms terms, Duration ends_in);
   Instant step();
 
   /// The samples that the rings must still give.
   const SamplesByLink& unwritten() const { return unwritten_; }
-  /// As for the constructor.
+  /// How many manifests there are, if that is known. None of them has any of unwritten().
   std::optional<uint32_t> synced() const { return synced_; }
-  Instant ends_at() const { return ends_at_; }
-  /// Whether one of the first two has changed since the last call.
+  const ShareClock& clock() const { return clock_; }
+  /// Whether one of those has changed since the last call.
   bool take_change() { return std::exchange(has_changed_, false); }
   /// All but `is_secured`.
   ShareReport report() const;
@@ -73,7 +73,7 @@ class DumpShare {
   std::optional<uint32_t> synced_;  ///< Nothing until the search is over.
   Terms terms_;
   Instant began_;
-  Instant ends_at_;
+  ShareClock clock_;
   SamplesByLink unwritten_;
   bool has_changed_ = true;
 

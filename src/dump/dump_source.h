@@ -12,6 +12,8 @@ class DumpSource {
  public:
   virtual ~DumpSource() = default;
 
+  /// Detector time on this node.
+  virtual DetectorTime clock() const = 0;
   virtual Ring ring_of(LinkId link) = 0;
   virtual LinkView view_of(LinkId link, SampleRange range) = 0;
   /// Samples before this one can be read now, with their values or with a reason.

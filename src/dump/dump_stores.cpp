@@ -43,7 +43,21 @@ bool DumpStores::is_stuck() const {
   return failing_since_ != never && world_.now() - failing_since_ > stuck_after;
 }
 
-std::optional<StorageId> DumpStores::choose() {
+std::optional<StorageId> DumpStores::third_node(const BlobRef& blob) const {
+  for (uint32_t step = 1; step < size(); ++step) {
+    if (const StorageId node{(blob.second_copy.value + step) % size()};
+        !is_retired(node) && !failures_.contains(node) && domain_of(node) != domain_of(blob.first_copy) &&
+        domain_of(node) != domain_of(blob.second_copy)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<StorageId> DumpStores::choose(const Blob& blob) {
+  if (const std::optional<StorageId> third = blob.twin_of ? third_node(*blob.twin_of) : std::nullopt) {
+    return third;
+  }
   const auto is_fit = [this](StorageId node) {
     const auto failure = failures_.find(node);
     return !is_retired(node) &&
@@ -87,7 +101,8 @@ void DumpStores::send(StorageId node, Put put) {
 
 Instant DumpStores::step() {
   std::erase_if(waiting_, [](const Put& put) { return put.owner.expired(); });
-  for (std::optional<StorageId> node; !waiting_.empty() && (node = choose()); waiting_.pop_front()) {
+  for (std::optional<StorageId> node; !waiting_.empty() && (node = choose(waiting_.front().blob));
+       waiting_.pop_front()) {
     send(*node, std::move(waiting_.front()));
   }
   // Whatever still waits has failed on some line, which is reviewed often enough.

@@ -34,6 +34,7 @@ class DumpStores {
     BlobLabel label;
     std::vector<Bytes> parts;
     Checksum checksum{};
+    std::optional<BlobRef> twin_of;  ///< It goes to a third node, if one takes it.
   };
   /// It tries until the blob is synced on one node, or `owner` is gone.
   void put(Blob blob, std::weak_ptr<void> owner, std::function<void(const BlobRef&)> done);
@@ -60,7 +61,8 @@ class DumpStores {
   };
 
   StorageCalls& line_of(Peer peer) { return writes_.owns(peer) ? writes_ : questions_; }
-  std::optional<StorageId> choose();
+  std::optional<StorageId> choose(const Blob& blob);
+  std::optional<StorageId> third_node(const BlobRef& blob) const;
   void send(StorageId node, Put put);
 
   World& world_;

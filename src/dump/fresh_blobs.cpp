@@ -8,8 +8,9 @@ constexpr size_t most_again = 4;
 
 }  // namespace
 
-void FreshBlobs::put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, Source source, Done done) {
-  tools_.stores.put({id, label_, std::move(parts), sum}, alive_,
+void FreshBlobs::put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, Source source, Done done,
+                     const std::optional<BlobRef>& twin_of) {
+  tools_.stores.put({id, label_, std::move(parts), sum, twin_of}, alive_,
                     [this, source = std::move(source), done = std::move(done)](const BlobRef& blob) {
                       synced_at_ = tools_.world.now();
                       census_.include(blob.first_copy);

@@ -18,7 +18,8 @@ class FreshBlobs {
   using Done = std::function<void(const BlobRef&)>;
   /// `source` is a pack's stretch, or a manifest's bytes.
   using Source = std::variant<LinkStretch, Bytes>;
-  void put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, Source source, Done done);
+  void put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, Source source, Done done,
+           const std::optional<BlobRef>& twin_of = {});
   void review();
 
   bool is_storing_again() const { return again_ > 0; }

@@ -80,7 +80,14 @@ void ManifestChain::go_on_from(Head head) {
   blobs_ = manifest.blobs;
   blobs_.add(only(head.blob.id));
   head_ = std::move(head);
+  twin_.reset();
   awaits_joining_ = false;
+}
+
+void ManifestChain::set_twin(const BlobRef& twin) {
+  PLUCK_CHECK(lacks_twin());
+  twin_ = twin;
+  blobs_.add(only(twin.id));
 }
 
 void ManifestChain::join(Head other) {

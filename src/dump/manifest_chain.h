@@ -15,7 +15,7 @@ class ManifestChain {
   const std::optional<Head>& head() const { return head_; }
   /// What the head covers.
   const SamplesByLink& covered() const { return covered_; }
-  /// The head, and all that it leads to.
+  /// The head, its twin, and all that they lead to.
   const RangeSet<BlobId>& blobs() const { return blobs_; }
   /// What it covers together with those that are unlisted.
   SamplesByLink taken() const;
@@ -31,6 +31,11 @@ class ManifestChain {
   /// For a manifest that is synced.
   void go_on_from(Head head);
 
+  const std::optional<BlobRef>& twin() const { return twin_; }
+  bool lacks_twin() const { return head_ && !twin_; }
+  /// For a synced blob with the head's bytes.
+  void set_twin(const BlobRef& twin);
+
   /// Adds what another writer's head leads to, if that covers anything new. No draft may be under way.
   void join(Head other);
   /// Whether the head lacks something that was joined.
@@ -45,6 +50,7 @@ class ManifestChain {
   void name(const BlobRef& blob, const DumpManifest& manifest);
 
   std::optional<Head> head_;
+  std::optional<BlobRef> twin_;
   SamplesByLink covered_;
   RangeSet<BlobId> blobs_;
   DumpManifest base_;  ///< The next manifest, before its own packs and gaps.

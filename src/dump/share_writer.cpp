@@ -17,9 +17,10 @@ constexpr double least_rate = 256e6;
 
 }  // namespace
 
-ShareWriter::ShareWriter(DumpTools tools, ShareCensus& census, const ShareName& name, ManifestChain chain,
-                         uint32_t count)
+ShareWriter::ShareWriter(DumpTools tools, ShareCensus& census, ShareClock& clock, const ShareName& name,
+                         ManifestChain chain, uint32_t count)
     : tools_(tools),
+      clock_(clock),
       readout_(name.readout),
       series_(DumpSeries::of(name.volume, name.run_id)),
       blobs_(tools, census,
@@ -31,17 +32,12 @@ ShareWriter::ShareWriter(DumpTools tools, ShareCensus& census, const ShareName& 
           std::min(longest_slice, tools.config.buffer / 4) / tools.config.detector.sample_period, 1,
           most_pack_samples(tools.config.detector))) {}
 
-void ShareWriter::want(const SamplesByLink& wanted, Instant ends_at) {
-  ends_at_ = ends_at;
+void ShareWriter::want(const SamplesByLink& wanted) {
   if (wanted == wanted_) {
     return;
   }
   wanted_ = wanted;
   to_do_ = wanted - chain_.taken() - SamplesByLink(in_hand_);
-  end_ = {};
-  for (const auto& [link, set] : wanted.sets()) {
-    end_ = std::max(end_, set.ranges.back().end);
-  }
   next_look_ = {};
 }
 
@@ -61,35 +57,13 @@ bool ShareWriter::is_idle() const {
          !chain_.needs_manifest();
 }
 
-Duration ShareWriter::age_of(SampleIndex sample) const {
-  const double ahead = static_cast<double>(end_ - sample) * seconds(tools_.config.detector.sample_period);
-  return tools_.world.now() - ends_at_ + from_seconds(std::clamp(ahead, -1e6, 1e6));
-}
-
-/// A link whose clock has leapt ahead passes times that it may return to, so a gap is final only once its
-/// time has come. A link that is behind is waited for as long as a trigger would wait, whatever the host's
-/// clock says.
-bool ShareWriter::is_ready(LinkId link, SampleRange slice) const {
-  const Config& config = tools_.config;
-  const Duration since_due = age_of(slice.end);
-  const Ring ring = tools_.source.ring_of(link);
-  if (!ring.is_open()) {
-    return false;
-  }
-  if (tools_.source.answerable(link) < slice.end) {
-    return since_due > config.longest_lag() + config.link_wait;
-  }
-  return since_due >= (ring.written() < slice.end ? config.link_wait : 0s) || ring.has(slice.end - 1);
-}
-
 std::optional<LinkStretch> ShareWriter::oldest_ready() const {
   const int64_t most_samples = most_pack_samples(tools_.config.detector);
   std::optional<LinkStretch> oldest;
   int64_t samples = 0;
   for (const auto& [link, set] : to_do_.sets()) {
-    SampleRange slice = set.ranges.front();
-    slice.end = std::min(slice.end, SampleIndex{(slice.begin.value / slice_samples_ + 1) * slice_samples_});
-    if ((oldest && slice > oldest->range) || !is_ready(link, slice)) {
+    const SampleRange slice = clock_.first_settled(link, set, slice_samples_).value_or(SampleRange{});
+    if (slice.empty() || (oldest && slice > oldest->range)) {
       continue;
     }
     if (!oldest || slice < oldest->range) {
@@ -106,6 +80,9 @@ std::optional<LinkStretch> ShareWriter::oldest_ready() const {
 
 Instant ShareWriter::step() {
   const Instant now = tools_.world.now();
+  if (now >= next_look_ && !to_do_.empty()) {
+    clock_.look();
+  }
   while (now >= next_look_ && in_hand_.size() < most_in_hand && tools_.packer.has_room() &&
          !chain_.is_full()) {
     if (const std::optional<LinkStretch> stretch = oldest_ready()) {
@@ -191,6 +168,20 @@ void ShareWriter::store_manifest() {
                chain_.go_on_from({ref, manifest});
                is_storing_manifest_ = false;
              });
+}
+
+/// It has the head's count, so a search may go on from either.
+void ShareWriter::store_twin() {
+  PLUCK_CHECK(is_idle());
+  is_storing_manifest_ = true;
+  const ManifestChain::Head& head = chain_.head().value();
+  const Bytes bytes = encode(head.manifest);
+  const auto on_synced = [this](const BlobRef& ref) {
+    chain_.set_twin(ref);
+    is_storing_manifest_ = false;
+  };
+  blobs_.put(series_.manifest(readout_, tools_.world.random(), DumpSeries::count_of(head.blob.id)), {bytes},
+             checksum(bytes.view()), bytes, on_synced, head.blob);
 }
 
 }  // namespace pluck

@@ -2,23 +2,26 @@
 
 #include "dump/fresh_blobs.h"
 #include "dump/manifest_chain.h"
+#include "dump/share_clock.h"
 #include "format/dump_messages.h"
 
 namespace pluck {
 
-/// Brings a share to its first copy. It follows the rings from their old end, makes packs of what the chain
-/// lacks, and stores a manifest each second. A sample counts as written once such a manifest is synced.
+/// Brings a share to its first copy. It follows the rings from their old end, makes packs of what is settled
+/// and the chain lacks, and stores a manifest each second. A sample counts as written once such a manifest is
+/// synced.
 class ShareWriter {
  public:
   /// The next manifest gets `count`, which must be higher than that of any that was found.
-  ShareWriter(DumpTools tools, ShareCensus& census, const ShareName& name, ManifestChain chain,
-              uint32_t count);
+  ShareWriter(DumpTools tools, ShareCensus& census, ShareClock& clock, const ShareName& name,
+              ManifestChain chain, uint32_t count);
 
-  /// `ends_at` is when the last of the samples is due.
-  void want(const SamplesByLink& wanted, Instant ends_at);
+  void want(const SamplesByLink& wanted);
   /// As in ManifestChain. False if it must be offered again later.
   bool join(const ManifestChain::Head& other);
   Instant step();
+  /// Stores the head once more (format/dump_manifest.h). It must be idle.
+  void store_twin();
 
   const ManifestChain& chain() const { return chain_; }
   uint32_t next_count() const { return manifests_; }
@@ -31,9 +34,6 @@ class ShareWriter {
   FreshBlobs& blobs() { return blobs_; }
 
  private:
-  /// By the leader's time.
-  Duration age_of(SampleIndex sample) const;
-  bool is_ready(LinkId link, SampleRange slice) const;
   std::optional<LinkStretch> oldest_ready() const;
   Duration time_for(const LinkStretch& stretch) const;
   void begin(const LinkStretch& stretch);
@@ -43,6 +43,7 @@ class ShareWriter {
   void store_manifest();
 
   DumpTools tools_;
+  ShareClock& clock_;
   uint32_t readout_;
   DumpSeries series_;
   FreshBlobs blobs_;
@@ -53,8 +54,6 @@ class ShareWriter {
   int64_t slice_samples_;
 
   SamplesByLink wanted_;
-  SampleIndex end_;
-  Instant ends_at_;
   SamplesByLink to_do_;
   std::vector<LinkStretch> in_hand_;  ///< Being packed or stored.
   Instant next_look_{};

@@ -3,7 +3,7 @@
 // Like the Keep they have two copies, and take effect by the store of one word.
 #pragma once
 
-#include "format/dump_manifest.h"
+#include "dump/share_clock.h"
 #include "format/dump_messages.h"
 #include "ring/layout.h"
 
@@ -13,7 +13,7 @@ struct StandingShare {
   ShareName name;
   std::optional<uint32_t> synced;      ///< As in DumpShare.
   std::vector<LinkStretch> unwritten;  ///< If there are none, the share waits for the leader's next word.
-  DetectorTime ends_at;                ///< By the host's clock.
+  ShareSchedule schedule;
 };
 
 struct StandingOrders {

@@ -27,7 +27,7 @@ class StretchPacker {
   StretchPacker(World& world, const Geometry& detector, DumpSource& source);
 
   bool has_room() const { return offloads_.has_room(); }
-  /// All of the stretch must be answerable. `done` comes from step().
+  /// All of the stretch must be settled (share_clock.h). `done` comes from step().
   void pack(const LinkStretch& stretch, const Done& done);
   void step() { offloads_.step(); }
 

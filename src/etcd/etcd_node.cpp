@@ -9,6 +9,8 @@
 namespace pluck {
 namespace {
 
+/// A node that has just started has not heard the others yet, and blames none of them.
+constexpr Duration time_to_meet = 1500ms;
 constexpr Duration calm_tick = 200ms;
 constexpr Duration busy_tick = 25ms;
 /// Longer than a tick, so that the verdict rests on fresh news: a node heard as joining may vote by now.
@@ -211,7 +213,7 @@ class EtcdNode final : public Machine {
     if (state_.health == MemberHealth::silent) {
       report.metrics.push_back({"member_silent", 1});
       report.alarms.emplace_back("its etcd member does not answer");
-    } else if (!serves()) {
+    } else if (!serves() && world_.now() >= node_started_at_ + time_to_meet) {
       for (const uint32_t index : peers_.missing(state_)) {
         report.alarms.push_back(
             fmt::format("it waits for {0}: start that, or if it is gone for good run `pluck retire {0}`",

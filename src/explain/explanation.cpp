@@ -217,7 +217,7 @@ class Explainer {
     }
     return {"slow_readout",
             fmt::format("The decision came in time, but {} was frozen or down when the ring "
-                        "overwrote them, or {}.",
+                        "overwrote them, or word of the trigger reached it too late, or {}.",
                         readouts_of(loss.links),
                         trace_.record.is_dump() ? "its disk was too slow, or was lost with the only copy"
                                                 : "has lost its rings since")};

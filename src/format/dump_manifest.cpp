@@ -81,6 +81,14 @@ Result<DumpManifest> parse_dump_manifest(ByteView bytes) {
   return std::move(*manifest);
 }
 
+std::optional<BlobRef> twin_after(std::span<const ManifestRef> heads, const BlobId& head) {
+  const auto found =
+      std::ranges::adjacent_find(heads, [&](const ManifestRef& first, const ManifestRef& next) {
+        return first.blob.id == head && first.blob.checksum == next.blob.checksum;
+      });
+  return found == heads.end() ? std::nullopt : std::optional(std::next(found)->blob);
+}
+
 DumpSeries DumpSeries::of(VolumeId volume, RunId run_id) {
   const std::array<uint64_t, 2> facts{volume.value, run_id.value};
   return {static_cast<uint64_t>(checksum(std::as_bytes(std::span(facts)))) % most_series};

@@ -4,6 +4,9 @@
 // ones. A manifest also names all of that node's earlier ones. So a record needs one name for each node, that
 // of its *head*, and a reader is two blobs away from the packs of any stretch.
 //
+// All of a node's part hangs on its head. So that has a *twin*: the same bytes under another name, with a
+// copy on a third disk. The record names it right after the head, and the loss of either costs nothing (S7).
+//
 // Dumps that overlap have the same volume, and then the same manifests. A head may cover more than a record.
 #pragma once
 
@@ -58,6 +61,9 @@ struct DumpManifest {
 };
 
 Result<DumpManifest> parse_dump_manifest(ByteView bytes);
+
+/// The twin of one of a record's heads, if that follows it.
+std::optional<BlobRef> twin_after(std::span<const ManifestRef> heads, const BlobId& head);
 
 /// The names of a dump volume's blobs. They are made so that a storage node can list the volume's blobs, and
 /// find one readout node's manifests, without reading its disk.

@@ -2,7 +2,8 @@
 //
 // Every 16 differences of a channel share a width. The bits below it are stored as they are, and what is
 // above it in unary. The width follows their sum, so a pulse costs only its own group, and no input makes a
-// long code. docs/formats.md has the layout, and tests/support/rice_model.h says the same in plain loops.
+// long code. docs/internals/formats.md has the layout, and tests/support/rice_model.h says the same in plain
+// loops.
 #pragma once
 
 #include <span>

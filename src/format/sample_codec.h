@@ -2,7 +2,7 @@
 //
 // Each value is replaced by its difference from a slightly earlier value of the same channel, and each group
 // of 16 differences takes as many bits as its largest needs. A pulse thus widens only the groups that it is
-// in. docs/formats.md has the layout.
+// in. docs/internals/formats.md has the layout.
 #pragma once
 
 #include <span>

@@ -15,6 +15,7 @@
 #include "launch/process.h"
 #include "launch/running.h"
 #include "launch/wind_down.h"
+#include "logbook/logbook_calls.h"
 #include "net/credentials.h"
 
 namespace pluck {
@@ -93,6 +94,11 @@ class Shutdown {
   }
 
   Result<> run() {
+    // Afterwards no node may be left to take the entry.
+    if (may_have_triggers(started_host_, running_)) {
+      offer_command(started_, fmt::format("down: host {} was told to go down{}", host_.name(),
+                                          options_.force ? " by force" : ""));
+    }
     if (const Result<> finished = finish_work(); !finished && options_.force) {
       spdlog::warn("{}; their records will list samples as missing", finished.error().message);
     } else if (!finished) {

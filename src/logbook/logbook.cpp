@@ -33,6 +33,15 @@ LogbookEntry new_entry(std::string kind, std::string text, DetectorTime at) {
           .cleared = at};
 }
 
+LogbookEntry first_entry(DetectorTime at) {
+  return {
+      .id = UINT64_MAX,
+      .kind = "begin",
+      .text = "the history begins here; if the cluster ran before, every copy of that time's history is lost",
+      .raised = at,
+      .cleared = at};
+}
+
 void Logbook::merge(LogbookEntry entry) {
   shorten(entry.kind, max_entry_label_bytes);
   shorten(entry.severity, max_entry_label_bytes);
@@ -42,6 +51,7 @@ void Logbook::merge(LogbookEntry entry) {
   if (entry.cleared) {
     entry.cleared = std::clamp(*entry.cleared, entry.raised, end_of_time);
   }
+  entry.calm = std::clamp<Duration>(entry.calm, 0ns, entry.cleared.value_or(end_of_time) - entry.raised);
   if (const auto known = change_of_.find(entry.id); known != change_of_.end()) {
     // Of two leaders that tell of one command, the earlier has its time.
     const LogbookEntry& old = by_change_.at(known->second);

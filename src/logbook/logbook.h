@@ -13,6 +13,8 @@ inline constexpr size_t max_entry_label_bytes = 32;
 
 /// An entry for something that takes no time.
 LogbookEntry new_entry(std::string kind, std::string text, DetectorTime at);
+/// What an empty copy begins with. All have one id, so merged copies keep only the earliest.
+LogbookEntry first_entry(DetectorTime at);
 
 /// One copy of the logbook. Copies that are given the same entries agree, in whatever order and however often
 /// they came.

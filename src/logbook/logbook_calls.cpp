@@ -11,16 +11,19 @@ namespace pluck {
 namespace {
 
 constexpr Duration quiet_limit = 1s;
+/// Once a node has taken what is given, the others can get it from that one.
+constexpr Duration quiet_limit_once_given = 50ms;
 
 class Visit final : public Machine {
  public:
-  Visit(SocketWorld& world, LogbookTrade& trade) : world_(world), trade_(trade) {}
+  Visit(SocketWorld& world, LogbookTrade& trade, bool gives) : world_(world), trade_(trade), gives_(gives) {}
 
   void on_close(Peer peer) override { trade_.on_close(peer); }
   bool on_message(Peer peer, const Message& message) override { return trade_.on_message(peer, message); }
 
   Instant step() override {
-    const Instant deadline = trade_.progressed_at() + quiet_limit;
+    const bool has_given = gives_ && trade_.unheard().size() < nodes_;
+    const Instant deadline = trade_.progressed_at() + (has_given ? quiet_limit_once_given : quiet_limit);
     if (trade_.unheard().empty() || world_.now() >= deadline) {
       world_.stop();
     }
@@ -30,6 +33,8 @@ class Visit final : public Machine {
  private:
   SocketWorld& world_;
   LogbookTrade& trade_;
+  bool gives_;
+  size_t nodes_ = trade_.unheard().size();
 };
 
 struct Visited {
@@ -47,7 +52,7 @@ Visited visit_keepers(const Config& config, Logbook& book, LogbookTrade::Way way
     return visited;
   }
   LogbookTrade trade(**world, book, keepers, way);
-  Visit visit(**world, trade);
+  Visit visit(**world, trade, way == LogbookTrade::Way::give_and_take);
   (*world)->run(visit);
   visited.silent = trade.unheard();
   if (visited.silent.size() == keepers.size()) {
@@ -72,11 +77,14 @@ Result<GatheredLogbook> gather_logbook(const Config& config) {
   return GatheredLogbook{book.entries(), std::move(visited.silent)};
 }
 
-void enter_command(const Config& config, std::string text) {
+std::optional<Error> offer_command(const Config& config, std::string text) {
   Logbook book;
   book.merge(new_entry("command", std::move(text), detector_now(config.links.clock_offset)));
-  if (const std::optional<Error> error =
-          visit_keepers(config, book, LogbookTrade::Way::give_and_take).failure) {
+  return visit_keepers(config, book, LogbookTrade::Way::give_and_take).failure;
+}
+
+void enter_command(const Config& config, std::string text) {
+  if (const std::optional<Error> error = offer_command(config, std::move(text))) {
     spdlog::warn("this command is missing from the history: {}", error->message);
   }
 }

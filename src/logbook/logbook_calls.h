@@ -17,5 +17,7 @@ Result<GatheredLogbook> gather_logbook(const Config& config);
 
 /// Enters a command that has been carried out, if it is one that no leader sees.
 void enter_command(const Config& config, std::string text);
+/// The same without a warning if no node takes it, for a command to which that is usual.
+std::optional<Error> offer_command(const Config& config, std::string text);
 
 }  // namespace pluck

@@ -34,18 +34,25 @@ std::string logbook_records(std::span<const LogbookEntry> entries) {
   return records;
 }
 
-void parse_logbook(std::string_view records, Logbook& into) {
+bool parse_logbook(std::string_view records, Logbook& into) {
+  bool is_any_sound = false;
   for (size_t place = 0; (place = records.find(record_mark, place)) != std::string_view::npos;) {
     place += record_mark.size();
     const std::string_view record = records.substr(place, max_record_bytes);
     if (std::optional<LogbookEntry> entry = open_envelope<LogbookEntry>(std::as_bytes(std::span(record)))) {
       into.merge(std::move(*entry));
+      is_any_sound = true;
     }
   }
+  return is_any_sound;
 }
 
 Result<> read_logbook(const fs::path& path, Logbook& into) {
-  return read_if_there(path, max_file_bytes).map([&](const std::string& text) { parse_logbook(text, into); });
+  return read_if_there(path, max_file_bytes).map([&](const std::string& text) {
+    if (!parse_logbook(text, into) && !text.empty()) {
+      spdlog::warn("the copy of the history in {} is damaged, and none of it can be read", path.native());
+    }
+  });
 }
 
 LogbookFile::LogbookFile(fs::path path, Logbook& book) : path_(std::move(path)), book_(book) {

@@ -18,8 +18,9 @@ namespace pluck {
 std::filesystem::path logbook_path(const Config& config, const Node& node);
 
 std::string logbook_records(std::span<const LogbookEntry> entries);
-void parse_logbook(std::string_view records, Logbook& into);
-/// A file that does not exist has no entries.
+/// Whether any record was sound.
+bool parse_logbook(std::string_view records, Logbook& into);
+/// A file that does not exist has no entries. Nor has one that is damaged throughout, which is logged.
 Result<> read_logbook(const std::filesystem::path& path, Logbook& into);
 
 /// Keeps a file up to date, on a thread of its own. A disk that is full or hangs holds up no node: the file

@@ -15,7 +15,11 @@ std::vector<const Node*> logbook_keepers(const Config& config) {
 }
 
 LogbookKeeper::LogbookKeeper(World& world, const Config& config, const Node& self)
-    : world_(world), file_(std::make_unique<LogbookFile>(logbook_path(config, self), book_)) {}
+    : world_(world), file_(std::make_unique<LogbookFile>(logbook_path(config, self), book_)) {
+  if (book_.size() == 0) {
+    book_.merge(first_entry(world.clock()));
+  }
+}
 
 LogbookKeeper::~LogbookKeeper() = default;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "core/units.h"
 #include "monitor/alarm.h"
@@ -11,39 +11,32 @@ inline constexpr std::string_view recovering_kind = "recovering";
 /// Aftermath::symptoms() in the monitor node's report, as a number.
 inline constexpr std::string_view aftermath_metric = "explained_symptoms";
 
-/// What the faults of the last seconds explained.
+/// What the faults of the last seconds explained, and has gone on since.
 ///
 /// Effects outlast their cause: a backlog takes time to clear, and trends look back for 10 s. By themselves
-/// they would be taken for a new fault, such as too high a rate.
+/// they would be taken for a new fault, such as too high a rate. An effect that has stopped and comes again
+/// is one, though trends that look back cannot show the pause.
 class Aftermath {
  public:
   static constexpr Duration length = 15s;
+  /// An effect has stopped once so many polls in a row have not shown it.
+  static constexpr int calm_polls = 3;
 
-  void add(Instant now, std::span<const Alarm> alarms) {
-    std::erase_if(polls_, [now](const auto& poll) { return poll.first < now - length; });
-    Symptoms& all = polls_.emplace_back(now, Symptoms()).second;
-    for (const Alarm& cause : alarms) {
-      if (cause.kind->name == recovering_kind) {
-        continue;
-      }
-      for (const Alarm* alarm : with_related({&cause, 1})) {
-        // No alarm may come to excuse itself.
-        all |= (alarm->explained & ~cause.symptoms) | (alarm->symptoms & set_of({Symptom::silence}));
-      }
-    }
-  }
+  /// Takes the alarms that a poll would have if no trend looked further back than the poll before it.
+  void follow(Instant now, std::span<const Alarm> fresh);
+  /// Takes that poll's real alarms.
+  void add(Instant now, std::span<const Alarm> alarms);
 
   /// With Symptom::silence if a node was silent.
-  Symptoms symptoms() const {
-    Symptoms all;
-    for (const auto& [at, some] : polls_) {
-      all |= some;
-    }
-    return all;
-  }
+  Symptoms symptoms() const;
 
  private:
-  std::deque<std::pair<Instant, Symptoms>> polls_;
+  struct Excuse {
+    Instant ends_at;
+    int calm = 0;
+  };
+
+  std::map<size_t, Excuse> excuses_;  ///< By Symptom.
 };
 
 }  // namespace pluck

@@ -39,13 +39,17 @@ bool Alarm::has(Symptom symptom) const {
   return (symptoms & set_of({symptom})).any();
 }
 
+bool Alarm::accounts_for(const Alarm& effect) const {
+  return (explained & effect.symptoms).any() && (links.empty() || std::ranges::includes(links, effect.links));
+}
+
 std::vector<Alarm> one_for_each_cause(std::vector<Alarm> alarms) {
   std::ranges::stable_sort(alarms, {}, &Alarm::kind);
   std::vector<size_t> causes(alarms.size());
   std::iota(causes.begin(), causes.end(), 0);
   for (size_t effect = 0; effect < alarms.size(); ++effect) {
     for (size_t other = 0; other < alarms.size() && causes[effect] == effect; ++other) {
-      if (const size_t cause = causes[other]; (alarms[other].explained & alarms[effect].symptoms).any()) {
+      if (const size_t cause = causes[other]; alarms[other].accounts_for(alarms[effect])) {
         std::ranges::replace(causes, effect, cause);
       }
     }
@@ -82,7 +86,11 @@ Gist::Gist(const std::string& text) {
   absl::string_view last_word;
   for (const absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" ("), absl::SkipEmpty())) {
     const bool is_number = absl::ascii_isdigit(word.front());
-    if (is_number && last_word != "link" && last_word != "links") {
+    const bool is_link = is_number && (last_word == "link" || last_word == "links");
+    if (is_link) {
+      links.insert(std::strtol(std::string(word).c_str(), nullptr, 10));
+    }
+    if (is_number && !is_link) {
       figures.push_back(std::strtod(std::string(word).c_str(), nullptr));
     } else if (word != "and" && word != "more") {
       // A count may turn a noun into its plural.

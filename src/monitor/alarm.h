@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,6 +42,7 @@ enum class Symptom : uint8_t {
   gaps,            ///< Records lack samples.
   lacking_copies,  ///< Saved data has fewer copies, or in fewer racks, than it should.
   unarchived,      ///< Data waits for the archive.
+  link_losses,     ///< A readout node has lately counted samples or packets of links as lost.
 };
 
 using Symptoms = std::bitset<32>;
@@ -54,12 +56,14 @@ struct Alarm {
   std::vector<Alarm> related;          ///< They have the same cause, and none related to them.
   Symptoms symptoms;
   Symptoms explained;
+  std::set<int64_t> links;  ///< If it is about some. It then explains no alarm about others.
 
   Alarm& advises(std::string action);
   Alarm& is(std::initializer_list<Symptom> some);
   /// Only where following this alarm's advice is likely to end them.
   Alarm& explains(std::initializer_list<Symptom> some);
   bool has(Symptom symptom) const;
+  bool accounts_for(const Alarm& effect) const;
 };
 
 /// Moves each alarm that another explains among that one's related. The rest are in the order of
@@ -75,6 +79,7 @@ struct Gist {
 
   std::string words;
   std::vector<double> figures;
+  std::set<int64_t> links;
 };
 
 }  // namespace pluck

@@ -53,6 +53,7 @@ void AlarmRecorder::observe(DetectorTime time, Instant now, const Alarm& alarm) 
     spell.seen.begin = now;
   } else if (begins) {
     ++spell.entry.times;
+    spell.entry.calm += time - spell.entry.cleared.value_or(time);
   }
   spell.entry.cleared.reset();
   spell.seen.end = now;

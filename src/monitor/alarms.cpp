@@ -1,5 +1,6 @@
 #include "monitor/alarms.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <cmath>
@@ -112,9 +113,13 @@ class AlarmFinder {
     if ((passing & set_of({silence})).any() && status_.not_answering.empty()) {
       passing |= set_of({waiting, unreached});
     }
+    // While a fault stands, what it does not account for is no effect of it.
+    for (const Alarm& alarm : alarms_) {
+      passing &= ~(alarm.explained & ~alarm.symptoms & set_of({link_losses}));
+    }
     raise(recovering_kind, "a fault has just ended, and its effects are passing").explained =
-        passing &
-        set_of({waiting, unreached, takeover, no_room, delay, overload, refusals, gaps, lacking_copies});
+        passing & set_of({waiting, unreached, takeover, no_room, delay, overload, refusals, gaps,
+                          lacking_copies, link_losses});
   }
 
   void advise_return_of(const SilentNodes::Nodes& nodes, Alarm& alarm) const {
@@ -186,8 +191,10 @@ class AlarmFinder {
     }
     advise_return_of(missed, alarm);
     if (may_be_cut_off) {
-      alarm.advises("First ask `pluck status` in another rack or on another host. If it agrees: " +
-                    alarm.advice);
+      alarm
+          .advises("First ask `pluck status` in another rack or on another host. If it agrees: " +
+                   alarm.advice)
+          .explains({silence});
     }
     alarm.is({unformed}).explains({leaders_absent, unformed, waiting, takeover, delay, overload, refusals});
   }
@@ -263,14 +270,30 @@ class AlarmFinder {
   }
 
   void check_nodes() {
-    raise_for(silent_.racks(), "rack_silent",
-              "no answer from any node in rack {}, so records that need its links wait or have gaps")
-        .is({silence})
-        .explains({takeover, delay, overload, refusals, gaps, lacking_copies, unarchived});
+    if (const SilentNodes::Nodes& nodes = silent_.out_of_sight(); !nodes.empty()) {
+      raise("node_silent",
+            fmt::format("the asking host is cut off from {}; the leader hears the readout nodes "
+                        "among them",
+                        some_names(nodes)))
+          .advises(
+              "Restart none of them. Run `pluck check` on the asking host, which for the page is the "
+              "monitor's, and mend its network.")
+          .is({silence});
+    }
+    // Only a leader can confirm that they are gone.
+    const std::string_view so = status_.leader ? "so" : "so unless only the asking host is cut off,";
+    if (!silent_.racks().empty()) {
+      raise(
+          "rack_silent",
+          fmt::format("no answer from any node in rack {}, {} records that need its links wait or have gaps",
+                      some_of(silent_.racks(), max_named), so))
+          .is({silence})
+          .explains({takeover, delay, overload, refusals, gaps, lacking_copies, unarchived});
+    }
     if (const SilentNodes::Nodes& nodes = silent_.readouts(); !nodes.empty()) {
       raise("readout_silent",
-            fmt::format("no answer from {}, so records that need those links wait or have gaps",
-                        some_names(nodes)))
+            fmt::format("no answer from {}, {} records that need those links wait or have gaps",
+                        some_names(nodes), so))
           .advises(silent_.advice_for(nodes))
           .is({silence})
           .explains({readout_host, delay, overload, refusals, gaps});
@@ -340,10 +363,22 @@ class AlarmFinder {
     return alike;
   }
 
+  /// What begins with a count tells of losses, which any other trouble of those links brings.
+  void raise_readout_trouble(std::string text) {
+    Alarm& alarm = raise("readout_trouble", std::move(text)).explains({gaps, delay});
+    alarm.links = Gist(alarm.text).links;
+    if (!alarm.links.empty()) {
+      alarm.explains({link_losses});
+      if (absl::ascii_isdigit(alarm.text.at(alarm.text.find(' ') + 1))) {
+        alarm.is({link_losses});
+      }
+    }
+  }
+
   void raise_complaint(const Node& node, std::string text) {
     const bool is_ready = status_.reports.at(node.id.value)->ready;
     if (node.role == Role::readout) {
-      raise("readout_trouble", std::move(text)).explains({gaps, delay});
+      raise_readout_trouble(std::move(text));
     } else if (node.role == Role::storage) {
       raise("storage_trouble", std::move(text)).explains({no_room, delay});
     } else if (node.role == Role::archiver) {
@@ -431,17 +466,20 @@ class AlarmFinder {
     for (const HostPace& pace :
          status_.leader ? status_.trigger->slowest.hosts : std::span<const HostPace>()) {
       if (pace.slow_for >= longest_slow_spell) {
-        raise("slow_host", fmt::format("host {} has been slow, or relieved of work since it was, for {} s "
-                                       "(it now takes {} ms to fetch and store, and others {} ms)",
-                                       pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
-                                       status_.trigger->slowest.typical_part_time / 1ms))
+        raise("slow_host",
+              fmt::format("host {} has been slow for {} s, and has not yet done all its work in time since "
+                          "(its samples now take {} ms to fetch and store, and others' {} ms)",
+                          pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
+                          status_.trigger->slowest.typical_part_time / 1ms))
             .explains({delay, overload, refusals});
       }
     }
   }
 
   void check_copies() {
-    if (const Result<> can_save = check_can_save(config_, status_, status_.retired); !can_save) {
+    const bool sees_storage = std::ranges::count(silent_.out_of_sight(), Role::storage, &Node::role) == 0;
+    if (const Result<> can_save = check_can_save(config_, status_, status_.retired);
+        !can_save && sees_storage) {
       Alarm& alarm = raise("cannot_save", "nothing can be saved: " + can_save.error().message);
       advise_return_of(silent_.of({Role::storage}), alarm);
       alarm.is({unformed}).explains({storage_absent, waiting, no_room, delay, overload, refusals});
@@ -487,6 +525,10 @@ class AlarmFinder {
     if (state != nullptr) {
       Alarm& alarm = raise_for(range_names(state->excluded), "links_excluded",
                                "an operator has excluded link {} from new records");
+      if (are_all_excluded(*state, config_) && state->phase == RunPhase::running) {
+        alarm.text += "; that is every link, so no sample is saved";
+        alarm.severity = Severity::critical;
+      }
       if (trend(unexcused_metric).value_or(0) == 0) {
         alarm.explains({gaps});
       }

@@ -55,12 +55,13 @@ bool Monitor::on_message(Peer peer, const Message& message) {
   if (peer < first_accepted_peer) {
     return trade_.owns(peer) ? trade_.on_message(peer, message) : poll_.on_message(peer, message);
   }
-  return dispatch<AskReport>(message, [&](AskReport /*ask*/) { world_.send(peer, report()); });
+  return dispatch<AskReport>(message,
+                             [&](AskReport /*ask*/) { world_.send(peer, report(trends_.recent())); });
 }
 
-Report Monitor::report() const {
+Report Monitor::report(const Activity& recent) const {
   Report report{
-      .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(), .alarms = losses_.alarms()};
+      .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(recent), .alarms = losses_.alarms()};
   report.metrics.push_back({std::string(age_metric), seconds(world_.now() - started_at_)});
   report.metrics.push_back({std::string(starting_metric), is_cluster_starting_ ? 1.0 : 0.0});
   report.metrics.push_back(
@@ -88,11 +89,20 @@ Instant Monitor::step() {
   return std::min(is_polling_ ? deadline : next_poll_, trade_.step());
 }
 
+std::optional<Report>& Monitor::own_report() {
+  return status_.value().reports.at(config_.nodes_of(Role::monitor).front().id.value);
+}
+
+/// Leaves this node's report for that activity in the status.
+std::vector<Alarm> Monitor::alarms_with(const Activity& recent) {
+  own_report().emplace(report(recent)).clock = status_.value().during.begin;
+  return find_alarms(status_.value(), config_);
+}
+
 void Monitor::finish_poll() {
   status_ = poll_.result();
   status_->refusal = world_.refusal();
-  std::optional<Report>& own = status_->reports.at(config_.nodes_of(Role::monitor).front().id.value);
-  own = report();
+  own_report() = report(trends_.recent());
   is_cluster_starting_ = is_cluster_starting_ && is_starting(*status_, config_);
   next_poll_ = polled_at_ + (is_cluster_starting_ ? interval_for(config_, interval_at_start) : interval_);
   if (!is_cluster_starting_) {
@@ -100,9 +110,10 @@ void Monitor::finish_poll() {
     trends_.add(polled_at_, *status_);
   }
   losses_.add(*status_);
-  own = report();  // Now with this poll in it.
-  own->clock = status_->during.begin;
-  const std::vector<Alarm> alarms = find_alarms(*status_, config_);
+  if (aftermath_.symptoms().any()) {
+    aftermath_.follow(world_.now(), alarms_with(trends_.latest()));
+  }
+  const std::vector<Alarm> alarms = alarms_with(trends_.recent());
   aftermath_.add(world_.now(), alarms);
   recorder_.add(status_->during.begin, {polled_at_, world_.now()}, alarms);
 }

@@ -30,7 +30,9 @@ class Monitor final : public Machine {
   Instant step() override;
 
  private:
-  Report report() const;
+  Report report(const Activity& recent) const;
+  std::vector<Alarm> alarms_with(const Activity& recent);
+  std::optional<Report>& own_report();
   void finish_poll();
 
   SocketWorld& world_;

@@ -22,6 +22,9 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
   if (status.trigger->busy) {
     return {nothing, "Not taking triggers: all modules are busy"};
   }
+  if (are_all_excluded(*log_state(status), config)) {
+    return {nothing, "Recording no samples: all links are excluded"};
+  }
   const std::optional<double> lull = find_trend(status, config, unsaved_metric);
   if (!lull) {
     return {unknown, "The run is running, but only the monitor node could tell at what rate"};
@@ -61,6 +64,12 @@ std::optional<std::string> describe_fall(const ClusterStatus& status, const Conf
     return fmt::format("decisions come at under a tenth of this run's usual {:.0f} Hz", *usual);
   }
   return std::nullopt;
+}
+
+bool are_all_excluded(const LogState& state, const Config& config) {
+  RangeSet<LinkId> links;
+  links.add({LinkId{0}, LinkId{config.detector.links()}});
+  return (links - state.excluded).empty();
 }
 
 bool was_just_started(const ClusterStatus& status, const Config& config) {

@@ -11,6 +11,8 @@ bool was_just_started(const ClusterStatus& status, const Config& config);
 /// Whether the cluster was just started, is not at work yet, and has no run that suffers from it.
 bool is_starting(const ClusterStatus& status, const Config& config);
 
+bool are_all_excluded(const LogState& state, const Config& config);
+
 struct RecentRefusals {
   struct Part {
     RefusalReason reason = RefusalReason::invalid;

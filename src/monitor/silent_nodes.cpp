@@ -40,6 +40,18 @@ SilentNodes::SilentNodes(const ClusterStatus& status, const Config& config) {
       hosts_.erase(node.host);
     }
   }
+  std::set<std::string_view> live_racks;
+  std::set<std::string_view> live_hosts;
+  for (const NodeId heard : status.heard_by_leader) {
+    live_racks.insert(racks_.extract(config.node(heard).rack));
+    live_hosts.insert(hosts_.extract(config.node(heard).host));
+  }
+  const auto is_out_of_sight = [&](const Node* node) {
+    return node->role == Role::readout ? std::ranges::binary_search(status.heard_by_leader, node->id)
+                                       : live_racks.contains(node->rack) || live_hosts.contains(node->host);
+  };
+  std::ranges::copy_if(all_, std::back_inserter(out_of_sight_), is_out_of_sight);
+  std::erase_if(all_, is_out_of_sight);
   for (const Node* node : all_) {
     if (!racks_.contains(node->rack)) {
       (node->role == Role::readout ? readouts_ : others_).push_back(node);

@@ -7,7 +7,8 @@
 
 namespace pluck {
 
-/// The nodes in service that do not answer, by what has failed: a rack, a host or a node alone.
+/// The nodes in service that do not answer, by what has failed: a rack, a host, a node alone, or only
+/// the asking host's path to them.
 class SilentNodes {
  public:
   using Nodes = std::vector<const Node*>;
@@ -15,6 +16,9 @@ class SilentNodes {
 
   SilentNodes(const ClusterStatus& status, const Config& config);
 
+  /// The readout nodes that the leader hears, with the rest of their hosts and racks if none there answers.
+  /// They are in none of the lists below.
+  const Nodes& out_of_sight() const { return out_of_sight_; }
   /// Those in which no node answers.
   std::vector<std::string_view> racks() const { return {racks_.begin(), racks_.end()}; }
   Nodes of(Roles roles) const;
@@ -31,6 +35,7 @@ class SilentNodes {
   std::string advice_for(const Nodes& nodes) const;
 
  private:
+  Nodes out_of_sight_;
   Nodes all_;
   Nodes readouts_;
   Nodes others_;

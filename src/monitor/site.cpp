@@ -109,12 +109,14 @@ HttpResponse Site::show_history(Parameters& parameters) const {
   const std::vector<LogbookEntry> all = monitor_.logbook().entries();
   Json newest_first = Json::array();
   for (const LogbookEntry& entry : all | std::views::reverse | std::views::take(most)) {
+    const std::optional<Duration> lasted = entry.lasted();
     newest_first.push_back(
         {{"kind", entry.kind},
          {"severity", entry.severity},
          {"text", entry.text},
          {"raised", fmt::to_string(nanoseconds(entry.raised))},
-         {"length_s", entry.cleared ? Json(seconds(*entry.cleared - entry.raised)) : Json()},
+         {"cleared", entry.cleared ? Json(fmt::to_string(nanoseconds(*entry.cleared))) : Json()},
+         {"length_s", lasted ? Json(seconds(*lasted)) : Json()},
          {"times", entry.times}});
   }
   return json_response({{"entries", std::move(newest_first)}, {"all", all.size()}});

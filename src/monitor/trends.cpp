@@ -372,8 +372,7 @@ std::optional<double> Trends::seconds_until_full(StorageId storage) const {
          std::clamp((first.free - last.free) / seconds(last.at - first.at), own_growth, host_growth);
 }
 
-std::vector<Metric> Trends::metrics() const {
-  const Activity activity = recent();
+std::vector<Metric> Trends::metrics(const Activity& activity) const {
   std::vector<Metric> metrics{
       {std::string(incomplete_metric), static_cast<double>(activity.counts.incomplete)},
       {std::string(unexcused_metric), static_cast<double>(activity.unexcused)},

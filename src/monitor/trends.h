@@ -90,7 +90,11 @@ class Trends {
   Activity recent() const;
   /// Nothing unless it has been filling for a while.
   std::optional<double> seconds_until_full(StorageId storage) const;
-  std::vector<Metric> metrics() const;
+  /// Of the last poll alone.
+  Activity latest() const { return recent_.empty() ? Activity{} : recent_.back(); }
+  std::vector<Metric> metrics() const { return metrics(recent()); }
+  /// As if `activity` were all that is recent.
+  std::vector<Metric> metrics(const Activity& activity) const;
 
  private:
   struct DiskReading {

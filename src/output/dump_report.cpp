@@ -76,8 +76,10 @@ std::vector<DumpReport> report_dumps(const std::optional<TriggerStatus>& status,
   for (const OpenDump& dump :
        status && status->state ? status->state->dumps.open : std::span<const OpenDump>()) {
     const auto progress = std::ranges::find(status->dumps, dump.accepted.trigger, &DumpProgress::trigger);
+    const bool is_written = progress != status->dumps.end() ? progress->written_bytes >= progress->bytes
+                                                            : dump.written_at.has_value();
     reports.push_back(
-        {dump.accepted, dump.written_at ? DumpReport::Phase::draining : DumpReport::Phase::writing,
+        {dump.accepted, is_written ? DumpReport::Phase::draining : DumpReport::Phase::writing,
          progress != status->dumps.end() ? std::optional(*progress) : std::nullopt,
          TimeRange{std::max(dump.accepted_at, dump.accepted.decision.window().begin), now}.size()});
   }

@@ -65,4 +65,13 @@ std::string list_ranges(const RangeSet<T>& set) {
   return set.empty() ? "none" : fmt::to_string(fmt::join(range_names(set), ", "));
 }
 
+template <class T>
+RangeSet<T> as_ranges(const auto& numbers) {
+  RangeSet<T> set;
+  for (const T number : numbers) {
+    set.add({number, number + 1});
+  }
+  return set;
+}
+
 }  // namespace pluck

@@ -13,6 +13,7 @@ class ServedDumps final : public DumpSource {
   ServedDumps(const World& world, ServedLinks& links, Claims& claims, Rescuer& rescuer, const ReuseMark& mark)
       : world_(world), links_(links), claims_(claims), rescuer_(rescuer), mark_(mark) {}
 
+  DetectorTime clock() const override { return links_.clock(world_.clock()); }
   Ring ring_of(LinkId link) override { return find(link).ring; }
   LinkView view_of(LinkId link, SampleRange range) override {
     return find(link).hold.view(ring_of(link), range);
@@ -24,7 +25,7 @@ class ServedDumps final : public DumpSource {
   SampleSet repeated() const override { return mark_.repeated(); }
   void claim(std::map<ModuleId, SampleSet> samples) override {
     if (claims_.claim_for_dumps(std::move(samples))) {
-      rescuer_.review(claims_.keep(), world_.now(), links_.clock(world_.clock()));
+      rescuer_.review(claims_.keep(), world_.now(), clock());
     }
   }
 

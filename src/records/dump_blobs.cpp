@@ -38,6 +38,9 @@ void DumpBlobs::take(const Reading& read) {
     error_ = error_ || is_lost(manifest) ? error_ : manifest.error();
     return;
   }
+  if (read.is_head && !followed_.insert(read.entry->blob.checksum).second) {
+    return;
+  }
   for (const DumpPack& listed : manifest->packs) {
     named_.push_back(listed.pack.blob);
   }

@@ -34,6 +34,7 @@ class DumpBlobs {
 
   ManifestCache manifests_;
   std::set<BlobId> heads_;
+  std::set<Checksum> followed_;  ///< Of the heads that were read. A twin has the same.
   /// By their first samples. A head has none.
   std::multimap<std::optional<SampleIndex>, BlobRef> unread_;
   std::deque<Reading> reading_;

@@ -20,7 +20,7 @@ std::optional<DumpCells::Cell> DumpCells::next() {
   while (pending_.size() < cells_ahead && (cutting_ || !dumps_.empty())) {
     cut_next();
   }
-  for (; opened_ < pending_.size() && pending_[opened_].has_all(); ++opened_) {
+  for (; opened_ < pending_.size() && has_heads(pending_[opened_]); ++opened_) {
     open_earlier(pending_[opened_]);
   }
   if (opened_ == 0 || !pending_.front().has_all()) {
@@ -60,8 +60,10 @@ void DumpCells::cut_next() {
       uncut_links_.pop_back();
     }
   }
+  std::optional<Checksum> last;
   for (const ManifestRef& head : cutting_->dump->manifests) {
-    if (head.samples.overlaps(next.samples) && head.links.overlaps(next.links)) {
+    const bool is_twin = std::exchange(last, head.blob.checksum) == head.blob.checksum;
+    if (!is_twin && head.samples.overlaps(next.samples) && head.links.overlaps(next.links)) {
       next.manifests.push_back(manifests_.open(head.blob));
     }
   }
@@ -82,6 +84,18 @@ Record DumpCells::record_of(LinkRange links, SampleRange samples) const {
     std::ranges::copy(gaps_within(samples, cutting_->missing_on(link)), std::back_inserter(record.missing));
   }
   return record;
+}
+
+/// A twin takes the place of a head that is lost.
+bool DumpCells::has_heads(Pending& pending) {
+  for (ManifestCache::Held& head : pending.manifests) {
+    if (head->outcome && is_lost(*head->outcome)) {
+      const std::optional<BlobRef> twin = twin_after(pending.cell.whole->dump->manifests, head->blob.id);
+      head = twin ? manifests_.open(*twin) : head;
+    }
+  }
+  return std::ranges::all_of(pending.manifests,
+                             [](const ManifestCache::Held& head) { return head->outcome.has_value(); });
 }
 
 void DumpCells::open_earlier(Pending& pending) {

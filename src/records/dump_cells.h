@@ -38,6 +38,7 @@ class DumpCells {
 
   void cut_next();
   Record record_of(LinkRange links, SampleRange samples) const;
+  bool has_heads(Pending& pending);
   void open_earlier(Pending& pending);
   static void name_packs(Pending& pending);
 

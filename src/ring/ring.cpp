@@ -66,8 +66,11 @@ GapReason Ring::why_missing(SampleIndex sample) const {
     return sample.value < lost_before_->load() ? GapReason::overwritten : GapReason::link_gap;
   }
   const FrameIndex frame = frame_of(sample);
-  const bool replaced = slot_of(frame).load_stamp().frame > frame;
-  const bool older_than_ring = written() > samples_of(frame + slots_).begin;
+  const FrameIndex in_slot = slot_of(frame).load_stamp().frame;
+  const bool replaced = in_slot > frame;
+  // After a leap the ring still has frames whose timestamps are far older than its length.
+  const SampleIndex successor = samples_of(frame + slots_).begin;
+  const bool older_than_ring = written() > successor && (in_slot != frame || !was_leapt_over(successor));
   return (replaced || older_than_ring) && !was_leapt_over(sample) ? GapReason::overwritten
                                                                   : GapReason::link_gap;
 }
@@ -86,6 +89,20 @@ bool Ring::was_leapt_over(SampleIndex sample) const {
   const std::optional<WriterHistory::Version> used = history();
   return used && sample < used->stretch_begin &&
          std::ranges::none_of(used->earlier, [&](SampleRange stretch) { return stretch.contains(sample); });
+}
+
+Ring::Course Ring::course() const {
+  Course course{.written = written()};
+  if (const std::optional<WriterHistory::Version> past = history()) {
+    // The writer ends a stretch before it moves `written` to the next.
+    if (std::ranges::count(past->earlier, course.written, &SampleRange::end) == 0) {
+      course.used.add({bounded(past->stretch_begin.value), course.written});
+    }
+    for (const SampleRange stretch : past->earlier) {
+      course.used.add({bounded(stretch.begin.value), bounded(stretch.end.value)});
+    }
+  }
+  return course;
 }
 
 /// It covers what RingWriter::forget_unneeded() forgets.

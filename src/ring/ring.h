@@ -78,6 +78,13 @@ class Ring {
   /// Why copy() did not find a sample that written() had passed before the copy began.
   GapReason why_missing(SampleIndex sample) const;
 
+  struct Course {
+    SampleSet used;  ///< The timestamps that it has written or lost, but not those that it has leapt over.
+    SampleIndex written;
+  };
+  /// While the link leaps, `used` may lack some for a moment. It never has too many.
+  Course course() const;
+
   /// The timestamps that the link would use a second time if its readout node's reuse mark fell to `mark`.
   SampleSet reusable_from(SampleIndex mark) const;
 

@@ -121,14 +121,15 @@ fs::path holds_path(const Config& config, uint32_t readout, const HoldLayout& la
   return file_path(config, readout, "holds", checksum(std::as_bytes(std::span(cluster)), layout.identity));
 }
 
-/// Whether a file of claims beside `path` may name samples that an accepted trigger needs.
+/// Whether a file of claims may name samples that an accepted trigger or a dump needs.
+bool has_claims(const fs::path& file, const HoldLayout& layout) {
+  const std::optional<Keep> keep = read_stored_keep(file, &layout).value_or(std::nullopt);
+  return !keep || claims_samples(*keep) || read_dump_epoch(file) != Epoch{};
+}
+
 bool has_claims_beside(const fs::path& path, const HoldLayout& layout) {
   return std::ranges::any_of(sorted_entries(path.parent_path()), [&](const fs::path& other) {
-    if (other.extension() != ".holds" || other == path) {
-      return false;
-    }
-    const std::optional<Keep> keep = read_stored_keep(other, &layout).value_or(std::nullopt);
-    return !keep || claims_samples(*keep);
+    return other.extension() == ".holds" && other != path && has_claims(other, layout);
   });
 }
 
@@ -328,9 +329,8 @@ bool SharedFile::keep_if_claimed(const HoldLayout& layout) {
   if (!holds_ || (has_name() && holds_->has_name())) {
     return is_current();
   }
-  const std::optional<Keep> keep =
-      read_stored_keep(fmt::format("/proc/self/fd/{}", holds_->descriptor_), &layout).value_or(std::nullopt);
-  return !keep || claims_samples(*keep) ? keep_with_holds() : is_current();
+  return has_claims(fmt::format("/proc/self/fd/{}", holds_->descriptor_), layout) ? keep_with_holds()
+                                                                                  : is_current();
 }
 
 void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {

@@ -46,7 +46,7 @@ class RingWriter {
     static_assert(
         sizeof(First) == 0,
         "RingWriter::write now needs the link's boot number and count of samples: call write(first, "
-        "SampleCount{boot, count}, samples, HostTime::now()). See docs/links.md.");
+        "SampleCount{boot, count}, samples, HostTime::now()). See docs/reference/link-protocol.md.");
   }
 
   /// write() in two steps, for a source that undoes reordering. It screens each piece as it comes, and puts

@@ -1,4 +1,4 @@
-// The tables that describe a run's records. docs/archive.md lists their columns.
+// The tables that describe a run's records. docs/reference/archive-format.md lists their columns.
 #pragma once
 
 #include "records/livetime.h"

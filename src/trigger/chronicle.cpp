@@ -61,10 +61,13 @@ Occurrence describe_command(const Command& command) {
 }
 
 Occurrence describe_accession(const Config& config, const Node& self, const Office& before,
-                              const std::optional<std::string>& reason) {
+                              const Office& after, const std::optional<std::string>& reason) {
   const std::span<const Node> nodes = config.nodes_of(Role::trigger);
   if (before.epoch == Epoch{0} || before.holder >= nodes.size()) {
-    return {"start", fmt::format("the cluster came up, and {} leads", self.name)};
+    return {"start",
+            after.follows_down
+                ? fmt::format("the cluster came up, and {} leads", self.name)
+                : fmt::format("etcd started afresh, alone or with other nodes, and {} leads", self.name)};
   }
   const std::string& last = nodes[before.holder].name;
   if (reason) {

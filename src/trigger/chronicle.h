@@ -20,8 +20,9 @@ struct Occurrence {
 using Chronicle = std::function<void(Occurrence)>;
 
 Occurrence describe_command(const Command& command);
-/// `before` is the office that this node found. `reason` is that of an offer of the lead, if it had one.
+/// `before` is the office that this node found, and `after` its own. `reason` is that of an offer of the
+/// lead, if it had one.
 Occurrence describe_accession(const Config& config, const Node& self, const Office& before,
-                              const std::optional<std::string>& reason);
+                              const Office& after, const std::optional<std::string>& reason);
 
 }  // namespace pluck

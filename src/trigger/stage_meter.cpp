@@ -49,6 +49,7 @@ void StageMeter::count_batch(uint32_t group, Instant created, Instant sent, Inst
     Host& host = hosts_[host_of_builder_[part.builder]];
     host.time += time_of(part);
     ++host.parts;
+    host.was_late = host.was_late || part.was_late;
     slowest = slowest == nullptr || time_of(part) > time_of(*slowest) ? &part : slowest;
   }
   GroupStages& stages = times_.groups.at(group);
@@ -75,7 +76,7 @@ void StageMeter::compare_hosts(Instant now) {
       host.pace.part_time = std::exchange(host.time, {}) / std::exchange(host.parts, 0);
       working.push_back(&host);
     } else {
-      host.pace.slow_for = {};
+      host.pace.slow_for = host.suspect_for = {};
       host.was_relieved = false;
     }
   }
@@ -90,9 +91,12 @@ void StageMeter::compare_hosts(Instant now) {
   const Duration typical = slowest_.typical_part_time = working[working.size() / 2]->pace.part_time;
   for (Host* host : working) {
     HostPace& pace = host->pace;
-    const bool is_slow = std::exchange(host->was_relieved, false) ||
-                         pace.part_time > std::max(slow_factor * typical, typical + slow_margin);
-    pace.slow_for = is_slow ? pace.slow_for + period : 0ns;
+    const bool is_slow = pace.part_time > std::max(slow_factor * typical, typical + slow_margin);
+    const bool was_relieved = std::exchange(host->was_relieved, false);
+    host->suspect_for = is_slow || was_relieved ? host->suspect_for + period : 0ns;
+    if (std::exchange(host->was_late, false) || is_slow || !was_relieved) {
+      pace.slow_for = host->suspect_for;
+    }
     if (slowest_.hosts.size() < SlowestHosts::most_named) {
       slowest_.hosts.push_back(pace);
     }

@@ -16,7 +16,8 @@ class StageMeter {
 
   void count_ready(Duration waited) { times_.ready.add(waited); }
   void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts);
-  /// These builders' hosts count as slow, however quickly others make their parts.
+  /// These builders' hosts stay slow, however quickly others make their parts. But the spell is only known
+  /// to have lasted until their last late part.
   void count_relieved(const RangeSet<uint32_t>& builders);
   void count_commit(Duration waited) { times_.commit.add(waited); }
 
@@ -26,10 +27,12 @@ class StageMeter {
  private:
   struct Host {
     HostPace pace;
+    Duration suspect_for{};
     // Of the period in hand.
     Duration time{};
     uint32_t parts = 0;
     bool was_relieved = false;
+    bool was_late = false;
   };
 
   void compare_hosts(Instant now);

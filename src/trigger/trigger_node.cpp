@@ -184,7 +184,7 @@ class TriggerNode : public Machine {
       handed_from_ = mandate->handed_from;
       took_office_at_ = context_.world.now();
       context_.tell(
-          describe_accession(context_.config, context_.self, mandate->found,
+          describe_accession(context_.config, context_.self, mandate->found, mandate->office,
                              mandate->handed_from ? std::optional(candidacy_.reason()) : std::nullopt));
       // The earlier leader may have heard them, and hands down packs on them.
       for (const StorageId node : blobs_->unheard()) {

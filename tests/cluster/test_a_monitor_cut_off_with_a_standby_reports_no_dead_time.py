@@ -1,4 +1,4 @@
-"""The monitor shares a host with a trigger node, as in docs/deployment.md. Its cut is no dead time."""
+"""The monitor shares a host with a trigger node, as the manual advises. Its cut is no dead time."""
 
 import time
 

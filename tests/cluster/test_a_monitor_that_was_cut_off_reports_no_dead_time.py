@@ -24,3 +24,14 @@ def test_a_monitor_that_was_cut_off_reports_no_dead_time(running, from_all):
     after = cluster.status()
     assert after["epoch"] == before["epoch"] and not after["not_answering"]
     assert "busy" not in after["alarm_kinds"], after["alarms"]
+
+
+def test_readout_nodes_that_only_the_monitor_misses_are_not_said_to_cause_gaps(running):
+    cluster = running(hosts=HOSTS, isolated=True)
+
+    def told():
+        return [entry for entry in cluster.objects("history") if "readout-0" in entry["text"]]
+
+    cluster.network.split(["watcher"], ["detector"])
+    first = eventually(told, "an entry")[0]
+    assert first["severity"] == "warning" and "the asking host is cut off" in first["text"]

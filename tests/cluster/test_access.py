@@ -16,7 +16,7 @@ from harness.client import decision
 from harness.waiting import PATIENCE_S
 
 LOOPBACK = "127.0.0.1"
-# From the base port, as docs/configuration.md lists them.
+# From the base port, as docs/reference/configuration.md lists them.
 WEB_OFFSET, ETCD_OFFSETS = 1, (5, 8, 11)
 
 

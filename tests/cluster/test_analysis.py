@@ -269,3 +269,14 @@ def test_sigterm_ends_pulse_while_the_cluster_is_down(cluster):
     _, *events = map(json.loads, output.splitlines())
     assert {event["event"] for event in events} == {"unknown"}
     assert pulse.returncode == 1 and f"interrupted with {len(events)} unknown" in errors.decode()
+
+
+def test_a_records_text_gives_modules_and_like_gaps_as_ranges(cluster):
+    cluster.pluck("exclude", "--link", 0, "--link", 1, "--link", 4)
+    t = now() + 300 * MS
+    cluster.submit(window("some", t, t + MS, modules=[0, 1, 2, 6]), window("one", t, t + MS, modules=[2]))
+    some, _, gaps, one, _, gap = cluster.pluck("get", "1-2").stdout.splitlines()
+    assert some.endswith("modules 0-2,6") and one.endswith("modules 2")
+    samples = cluster.detector.samples_in(t, t + MS)
+    assert gaps.strip() == f"links 0-1, 4 lack {len(samples)} from sample {samples.start}: excluded"
+    assert gap.strip().startswith("link 4 lacks ")

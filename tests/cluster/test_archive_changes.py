@@ -8,6 +8,7 @@ from harness import blobs
 from harness.archives import archive, folders, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, release, save
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_freed_log import await_freed, retried
@@ -100,8 +101,8 @@ def test_volumes_that_come_and_go_under_readers_mislead_none(running, pluck):  #
     assert (len(listed), "volume 1 is missing from" in str(missed.value)) == (4, True), missed.value
 
 
-def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noqa: F811
-    cluster, pair = archiving(SHORT_VOLUMES)
+def archive_without_a_page(cluster, pair):
+    """Gives the lost page, both folders' volumes, and those of them that list it."""
     away = pair[1].rename(cluster.root / "away")
     save(cluster, "key", 3)
     waiting = cluster.status()["archive"]["waiting_volumes"]
@@ -115,7 +116,13 @@ def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noq
     eventually(lambda: not cluster.status()["archive"]["waiting_volumes"], "the rest to be archived")
 
     whole = [each for folder in pair for each in volumes(folder) if each.suffix != ".partial"]
-    lossy = [each for each in whole if manifest(each)["lost"]["log_pages"]]
+    return lost, whole, [each for each in whole if manifest(each)["lost"]["log_pages"]]
+
+
+def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES)
+    lost, whole, lossy = archive_without_a_page(cluster, pair)
+    eventually(lambda: cluster.objects("runs", expect=None)[0]["samples"] == "archived", "`runs` to say so")
     tape = {each: each.rename(cluster.root / f"tape-{n}") for n, each in enumerate(whole[:-1])}
     assert "neither folder has volume" in archive(cluster, pair, "--accept-losses", expect=1).stderr
     for folder in pair:
@@ -123,4 +130,17 @@ def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noq
     for each in lossy:
         tape[each].rename(each)
     archive(cluster, pair, "--accept-losses")
+    eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed further")
+
+
+@open_bug(469, "a loss cannot be accepted once its volume is deleted")
+def test_a_loss_can_be_accepted_after_its_volume_was_deleted(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES)
+    lost, _, lossy = archive_without_a_page(cluster, pair)
+    for each in lossy:
+        shutil.rmtree(each)
+    accepted = archive(cluster, pair, "--accept-losses", expect=None)
+    with known_bug():
+        assert "neither folder has volume" not in accepted.stderr
+    assert accepted.returncode == 0, accepted.stderr
     eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed further")

@@ -1,10 +1,14 @@
 """The lead moves by plan."""
 
+import ctypes
+import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness import processes
+from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
@@ -47,6 +51,25 @@ def test_an_operators_mistakes_leave_the_lead_where_it_is(running):
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(blamed, [[dead], [frozen], []])) == [{dead}, {frozen}, {dead, frozen}]
     assert (cluster.leader(), cluster.status()["epoch"]) == (leader, epoch)
+
+
+@open_bug(642, "a leader whose porter is halted keeps the lead", always_shows=False)
+def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
+    attach, detach, any_thread = 16, 17, 0x40000000
+    ptrace, leader = ctypes.CDLL(None).ptrace, cluster.leader()
+    (pid,) = cluster.pids(leader)
+    with cluster.load() as load:
+        load.flows()
+        names = Path(f"/proc/{pid}/task").glob("*/comm")
+        (porter,) = [int(name.parent.name) for name in names if "porter" in name.read_text()]
+        if ptrace(attach, porter, None, None) != 0:
+            pytest.skip("this machine lets no single thread be halted")
+        os.waitpid(porter, any_thread)
+        try:
+            with known_bug():
+                eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", 3)
+        finally:
+            ptrace(detach, porter, None, None)
 
 
 def offers(cluster):

@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from checker.detector import SECOND
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from harness.web import Site
 
@@ -28,6 +29,7 @@ def test_a_stall_of_a_link_is_in_the_history_and_the_live_time_after_a_restart(r
     cluster.up()
     (alarm,) = [entry for entry in entries(cluster, "readout_trouble") if "link 3" in entry["text"]]
     assert alarm in while_down and "run 1 was stopped" in entries(cluster, "command")[-1]["text"]
+    assert entries(cluster, "command")[-2]["text"].startswith("down: host")
     assert dead["begin"] < alarm["raised"] < dead["end"] < alarm["cleared"] + SECOND
     assert alarm in entries(cluster, since=alarm["cleared"])
     assert alarm not in entries(cluster, since=alarm["cleared"] + 1)
@@ -56,7 +58,7 @@ def test_commands_and_changes_of_leader_are_entered_once_whichever_copies_are_lo
     assert any("pluck handover" in entry["text"] for entry in entries(cluster, "handover"))
     assert any(f"from {moved['leader']}" in entry["text"] for entry in entries(cluster, "takeover"))
 
-    told = entries(cluster, "command", "handover", "takeover")
+    told = entries(cluster, "begin", "command", "handover", "takeover")
     folder = cluster.folder("monitor-0").parent / "history"
     start_monitor()
     start_leader()
@@ -74,8 +76,34 @@ def test_commands_and_changes_of_leader_are_entered_once_whichever_copies_are_lo
     folder.mkdir()
     (folder / "trigger-1").write_bytes(kept)
     cluster.up()
-    assert entries(cluster, "command", "handover", "takeover")[: len(told)] == told
+    assert entries(cluster, "begin", "command", "handover", "takeover")[: len(told)] == told
     eventually(every_copy_has_all, "the lost copies to come back")
+
+    cluster.kill_everything()
+    for copy in folder.iterdir():
+        copy.write_bytes(bytes(len(kept)))
+    assert "is damaged" in cluster.pluck("history", expect=1).stderr
+    destroyed = now()
+    cluster.up()
+    (first,) = entries(cluster, "begin")
+    assert first["raised"] > destroyed and "the history begins here" in first["text"]
+    assert "etcd started afresh" in entries(cluster, "start")[0]["text"]
+
+
+@open_bug(640, "a command that changed nothing is entered as if it had")
+def test_a_command_that_changes_nothing_is_not_said_to(cluster):
+    cluster.pluck("include", "--link", 2)
+    with known_bug():
+        assert "include: link 2 was included" not in [entry["text"] for entry in entries(cluster)]
+
+
+@open_bug(641, "what a client itself refuses is not counted")
+def test_lines_that_submit_refuses_are_counted(cluster):
+    (cluster.root / "lines").write_text("no decision\n" * 20)
+    assert cluster.pluck("submit", "lines", expect=None).stdout.count('"invalid"') >= 20
+    cluster.stop_run()
+    with known_bug():
+        assert cluster.status()["refused"] == 20
 
 
 def test_a_normal_start_raises_no_alarm(configured):
@@ -91,4 +119,4 @@ def test_a_normal_start_raises_no_alarm(configured):
         Site(cluster)
         cluster.down()
     assert [entry for entry in entries(cluster) if entry["severity"]] == []
-    assert len(entries(cluster, "start")) == 2
+    assert ["the cluster came up" in entry["text"] for entry in entries(cluster, "start")] == [True, True]

@@ -98,7 +98,7 @@ def test_metrics_count_the_run_and_pass_promtool(cluster):
     assert metrics["pluck_wait_seconds_count"] == metrics['pluck_module_triggers_total{module="3"}'] == 20
     subprocess.run(["promtool", "check", "metrics"], input=site.request("/metrics")[1], text=True, check=True)
 
-    guide = (Path(__file__).parents[2] / "docs" / "shift-guide.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/operate/shift-guide.md").read_text()
     kinds = re.findall(r'pluck_alarm{kind="(\w+)",severity="(\w+)"}', "\n".join(metrics))
     assert kinds and kinds == re.findall(r"^### `(\w+)` \((\w+)\)$", guide, re.MULTILINE)
 

@@ -14,6 +14,7 @@ import pytest
 import harness.cluster
 from checker.detector import MS, US
 from harness.client import decision, window
+from harness.manual import broken_links
 from harness.waiting import PATIENCE_S, eventually, now
 
 BUILD = harness.cluster.BINARY.parent
@@ -44,15 +45,6 @@ def check_units(root):
     )
 
 
-def broken_links(manual):
-    return [
-        (page.name, target)
-        for page in manual.rglob("*.md")
-        for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
-        if not (page.parent / target).exists()
-    ]
-
-
 def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured):
     run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder, cwd=folder)
     (package,) = folder.glob("pluck_*.deb")
@@ -61,7 +53,7 @@ def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured)
     depends = set(re.findall(r"(?:^|, )([\w.+-]+)", run("dpkg-deb", "--field", package, "Depends")))
     assert {"etcd-server", "python3-numpy", "libssl3", "libisal2", "libstdc++6"} <= depends
     assert not re.search("RPATH|RUNPATH", run("readelf", "-d", root / "usr/bin/pluck", *root.rglob("*.so")))
-    for path in ("docs/clients.md", "prometheus/alerts.yml", "examples/trigger_farm/CMakeLists.txt"):
+    for path in ("docs/start/overview.md", "prometheus/alerts.yml", "examples/trigger_farm/CMakeLists.txt"):
         assert (root / "usr/share/doc/pluck" / path).is_file()
     assert not broken_links(root / "usr/share/doc/pluck")
     assert "The HDF Group" in (root / "usr/share/doc/pluck/copyright").read_text()

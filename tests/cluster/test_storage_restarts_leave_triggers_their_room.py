@@ -16,7 +16,7 @@ MIB = 1 << 20
 # A second of one module has 1.6 MB.
 DETECTOR = Detector(modules=2, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=10)
 UNION_BYTES = 6_400_000
-PADDING_BYTES = 8 * 4096  # What docs/storage.md sets aside for the packs of eight windows.
+PADDING_BYTES = 8 * 4096  # What docs/internals/storage.md sets aside for the packs of eight windows.
 
 
 def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=(), quota_mib=32, **layout):

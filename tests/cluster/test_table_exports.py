@@ -42,7 +42,7 @@ def falsify(folder, column):
     exports.manifest_file(folder).write_text(json.dumps(manifest))
 
 
-def test_tables_have_every_record_and_each_shared_sample_once(running, pluck):  # noqa: F811
+def test_tables_have_every_record_and_each_shared_sample_once(running, pluck, monkeypatch):  # noqa: F811
     drops = {"kind": "drop", "link": 1, "length_s": 0.002, "every_s": 0.02}
     cluster = running(detector=HEAVY, faults=[drops])
     t, root = now() + 500 * MS, cluster.root
@@ -80,6 +80,12 @@ def test_tables_have_every_record_and_each_shared_sample_once(running, pluck):  
     assert (
         tables.triggers_at(at) == [record["trigger"] for record in cluster.objects("list", "--at", at)] != []
     )
+    drawn = {}
+    monkeypatch.setattr(example, "plot", lambda title, links, *_: drawn.update({title: links}))
+    monkeypatch.setattr("sys.argv", [EXAMPLE.name, str(root / "one"), "--at", str(at)])
+    example.main()
+    trigger = tables.triggers_at(at)[0]
+    np.testing.assert_equal(drawn, {f"Run 1, trigger {trigger}": tables.record(trigger)[1]})
 
     release = ("release", "--run", 1, "--same-filesystem", "--dry-run", "many")
     cluster.pluck(*release, "one")

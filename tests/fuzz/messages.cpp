@@ -1,4 +1,5 @@
 // The stories whose messages are tampered with. Peers that lie void every promise but one: no process ends.
+#include "archiver/task_exchange.h"
 #include "etcd/etcd_node.h"
 #include "format/handover_messages.h"
 #include "fuzz/tamper.h"
@@ -87,6 +88,7 @@ class ClusterStory final : sim::ReadObserver {
     operator_.tell(Role::trigger, GoOnWithout{StorageId{1}});
     reader_.read(RunNumber{1}, {}, *this);
     await([&] { return reader_.idle(); });
+    await([&] { return tamperer.has_seen(AskTask::kind) && tamperer.has_seen(TaskAnswer::kind); });
     return on_course_ && read_samples_ && !reader_.error();
   }
 

@@ -23,6 +23,7 @@ class Tamperer {
   static Bytes mutate(const Bytes& input, SimRandom& random);
   void play(ByteView input);
   void attach(SimNetwork& network);
+  bool has_seen(MessageKind kind) const { return seen_.contains(kind); }
 
  private:
   struct Edit {

@@ -1,5 +1,5 @@
-// Boards are built to these bytes. The files were written from the table in docs/links.md, without Pluck's
-// code.
+// Boards are built to these bytes. The files were written from the table in docs/reference/link-protocol.md,
+// without Pluck's code.
 #include "format/link_packet.h"
 
 #include "golden/golden.h"

@@ -12,6 +12,7 @@ TEST(Golden, TheHistoryOfVersion4) {
   cleared.revision = 2;
   cleared.cleared = at + 9s;
   cleared.times = 4;
+  cleared.calm = 3s;
   expect_golden(fmt::format("history.{}", newest_version),
                 Bytes::copy_of(logbook_records(std::vector{command, raised, cleared})));
   Logbook book;

@@ -1,5 +1,6 @@
 #include "sim/answers.h"
 
+#include "log/dumps.h"
 #include "log/selection.h"
 
 namespace pluck::sim {
@@ -99,6 +100,16 @@ static Duration longest_window(const Config& config, const std::string& type) {
   return from_seconds(seconds(config.hold) * std::max(common, own));
 }
 
+bool AnswerChecker::may_lack_room_for_dump(const Attempt& attempt) const {
+  const Range<Duration> life{attempt.sent_at, loop_.elapsed()};
+  // Some more may not be committed yet.
+  const auto has_many = [](const LoggedPage& page) {
+    return page.header.state.dumps.open.size() > max_open_dumps / 2;
+  };
+  return config_.storage_quota_bytes > 0 || allows_small_disks_ || storage_troubles_.overlaps(life) ||
+         ledger_.was_ever(life, has_many);
+}
+
 bool AnswerChecker::is_justified(const Attempt& attempt) const {
   const Decision& decision = attempt.decision;
   if (!is_valid(decision)) {
@@ -130,7 +141,7 @@ bool AnswerChecker::is_justified(const Attempt& attempt) const {
     case RefusalReason::too_late:
       return window.end <= loop_.clock() - config_.buffer + clock_error_;
     case RefusalReason::busy:
-      return true;
+      return !decision.dump || may_lack_room_for_dump(attempt);
   }
   return false;
 }

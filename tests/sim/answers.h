@@ -19,8 +19,12 @@ class AnswerChecker {
   size_t open_commands() const { return open_commands_; }
   /// Call it when nothing is under way: whatever is in the log, somebody sent and was not refused.
   void check_log_against(const std::vector<const Attempt*>& attempts);
-  /// A host's clock has been this far off, which moves the line between in time, too late and too early.
   void allow_small_disks() { allows_small_disks_ = true; }
+  /// The leader may not know of a node's room for so long, and until it hears from it again.
+  void note_storage_trouble(Duration length) {
+    storage_troubles_.add({loop_.elapsed(), loop_.elapsed() + length + 2s});
+  }
+  /// A host's clock has been this far off, which moves the line between in time, too late and too early.
   void allow_clock_error(Duration error) { clock_error_ = std::max(clock_error_, abs(error)); }
   /// Pages may be lost, so a decision may end in `unknown`, and a run may stop without some records. The
   /// caller must then find a cause for each of dropped() and said_damaged().
@@ -36,6 +40,7 @@ class AnswerChecker {
   void check_acceptance(const Attempt& attempt);
   void check_stop(RunNumber run);
   bool is_justified(const Attempt& attempt) const;
+  bool may_lack_room_for_dump(const Attempt& attempt) const;
   bool is_valid(const Decision& decision) const;
 
   SimLoop& loop_;
@@ -43,6 +48,7 @@ class AnswerChecker {
   Ledger& ledger_;
   Findings& findings_;
   Duration clock_error_{};
+  RangeSet<Duration> storage_troubles_;
   bool allows_holes_ = false;
   bool allows_small_disks_ = false;
   std::map<TriggerId, PageNumber> dropped_;

@@ -24,8 +24,9 @@ void Faults::heal() {
 void Faults::excuse(NodeId place, Duration length) {
   if (const auto readout = index_of(peer_of(place), config_.nodes_of(Role::readout))) {
     witnesses_.gaps.note_unreachable(*readout, length);
-  } else if (index_of(peer_of(place), config_.nodes_of(Role::storage))) {
-    witnesses_.gaps.note_storage_trouble(length);
+  } else if (const auto storage = index_of(peer_of(place), config_.nodes_of(Role::storage))) {
+    witnesses_.gaps.note_storage_trouble(StorageId{*storage}, length);
+    witnesses_.answers.note_storage_trouble(length);
   }
 }
 
@@ -136,7 +137,9 @@ void Faults::reset_a_connection(NodeId place) {
 
 void Faults::lose_packets(double loss, Duration length) {
   loop_.trace("FAULT: {} of packets are lost for {:.3f} s", loss, seconds(length));
-  witnesses_.gaps.note_storage_trouble(length);
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    excuse(node.id, length);
+  }
   cluster_.network.conditions.loss = loss;
   end_after(length, [this] { cluster_.network.conditions.loss = 0; });
 }
@@ -240,8 +243,11 @@ void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) 
                              "hangs",   "hangs in reads", "is not mounted", "has little room"};
   loop_.trace("FAULT: the disk of storage-{} {} for {:.3f} s", node, words.at(static_cast<size_t>(trouble)),
               seconds(length));
-  witnesses_.gaps.note_storage_trouble(length);
-  witnesses_.answers.allow_small_disks();
+  witnesses_.gaps.note_storage_trouble(node, length);
+  if (trouble == DiskTrouble::full || trouble == DiskTrouble::small) {
+    witnesses_.answers.allow_small_disks();
+  }
+  witnesses_.answers.note_storage_trouble(length);
   SimDisk& disk = cluster_.disk(node);
   SimDiskConditions& conditions = disk.conditions;
   switch (trouble) {

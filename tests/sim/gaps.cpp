@@ -29,7 +29,8 @@ GapChecker::GapChecker(SimLoop& loop, const Config& config, const Ledger& ledger
       config_(config),
       ledger_(ledger),
       findings_(findings),
-      readouts_(config.nodes_of(Role::readout).size()) {}
+      readouts_(config.nodes_of(Role::readout).size()),
+      troubles_by_storage_node_(config.nodes_of(Role::storage).size()) {}
 
 void GapChecker::note_links_start(uint32_t readout) {
   readouts_[readout].link_starts.push_back(loop_.elapsed());
@@ -52,7 +53,8 @@ void GapChecker::note_memory_lost(uint32_t readout, Duration length) {
   readouts_[readout].memory_losses.push_back(from_now(length));
 }
 
-void GapChecker::note_storage_trouble(Duration length) {
+void GapChecker::note_storage_trouble(StorageId node, Duration length) {
+  troubles_by_storage_node_[node.value].add(from_now(length + time_to_reconnect));
   storage_troubles_.add(from_now(length + time_to_reconnect));
 }
 
@@ -127,14 +129,11 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   return (RangeSet<Duration>{{taken}} - explained).empty();
 }
 
-/// The leader that accepted a dump under right clocks knows that these samples were still to come (T5).
+/// If a dump was accepted under right clocks, every leader can know that these samples were still to come
+/// (T5).
 bool GapChecker::is_given_up_early(const LoggedTrigger& dump, Range<Duration> taken) const {
   const auto was_right = [&](const Readout& each) { return each.clock.was_right({0s, dump.accepted_at}); };
-  const auto is_takeover = [&](const LoggedPage& page) {
-    return page.is_opening && dump.submitted_at <= page.committed_at && page.committed_at <= dump.saved_at;
-  };
-  return taken.end > *dump.saved_at + clocks_apart && std::ranges::all_of(readouts_, was_right) &&
-         std::ranges::none_of(ledger_.pages(), is_takeover);
+  return taken.end > *dump.saved_at + clocks_apart && std::ranges::all_of(readouts_, was_right);
 }
 
 /// The times of the samples that were on a disk before the first fault that could concern them.
@@ -155,10 +154,13 @@ Range<Duration> GapChecker::surely_stored(const LoggedTrigger& dump, LinkId link
   return stored.empty() ? Range<Duration>{} : stored;
 }
 
-/// The times of the samples that were in the ring or the hold area of a dump's writer while it was out, and
-/// had left the buffer when it was back.
+/// The times of the samples that were in the ring or the hold area of a dump's writer while it was out or had
+/// no sound disk, and had left the buffer when it was back.
 RangeSet<Duration> GapChecker::unwritable(const Readout& readout, Range<Duration> life) const {
   RangeSet<Duration> outages = storage_troubles_;
+  for (const RangeSet<Duration>& troubles : troubles_by_storage_node_) {
+    outages = outages & troubles;
+  }
   outages.add(readout.unreachable);
   RangeSet<Duration> times;
   for (const Range<Duration> outage : outages.ranges) {

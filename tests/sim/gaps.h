@@ -26,8 +26,8 @@ class GapChecker {
   /// Before its links start.
   void note_skew(uint32_t readout, Duration offset) { readouts_[readout].skew = offset; }
 
-  /// Packs may not get to a disk.
-  void note_storage_trouble(Duration length);
+  /// Packs may not get to its disk.
+  void note_storage_trouble(StorageId node, Duration length);
   void note_disk_lost() { disk_losses_.add(from_now(1ns)); }
   /// Every copy of it.
   void note_page_lost(PageNumber page) { lost_pages_.emplace(page, loop_.elapsed()); }
@@ -64,7 +64,8 @@ class GapChecker {
   const Ledger& ledger_;
   Findings& findings_;
   std::vector<Readout> readouts_;
-  RangeSet<Duration> storage_troubles_;
+  RangeSet<Duration> storage_troubles_;  ///< Of any node.
+  std::vector<RangeSet<Duration>> troubles_by_storage_node_;
   RangeSet<Duration> disk_losses_;
   std::map<PageNumber, Duration> lost_pages_;  ///< With the time of each loss.
 };

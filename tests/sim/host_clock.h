@@ -1,4 +1,5 @@
-// What the clock of one readout host has done, and what docs/clocks.md lets that cost the host's links.
+// What the clock of one readout host has done, and what docs/operate/links.md lets that cost the host's
+// links.
 //
 // A moment is a SimLoop::elapsed(). A stamp is the time of a sample, counted so that the two are equal while
 // the clock is right.

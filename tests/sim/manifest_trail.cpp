@@ -19,7 +19,9 @@ void ManifestTrail::take(const Bytes* bytes) {
   const Result<DumpManifest> manifest =
       bytes != nullptr ? parse_dump_manifest(bytes->view()) : failure("lost");
   if (!manifest) {
-    is_whole_ = false;
+    lost_.insert(blob.checksum);
+  }
+  if (!manifest || !read_.insert(blob.checksum).second) {
     return;
   }
   std::ranges::transform(manifest->packs, std::back_inserter(packs_), &DumpPack::pack);

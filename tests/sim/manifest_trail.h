@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "format/dump_manifest.h"
 #include "format/page.h"
 
@@ -16,7 +18,7 @@ class ManifestTrail {
 
   /// The manifests are among them.
   const std::vector<PackRef>& packs() const { return packs_; }
-  bool is_whole() const { return is_whole_; }
+  bool is_whole() const { return std::ranges::includes(read_, lost_); }
 
  private:
   struct Unread {
@@ -26,7 +28,8 @@ class ManifestTrail {
 
   std::vector<Unread> unread_;
   std::vector<PackRef> packs_;
-  bool is_whole_ = true;
+  std::set<Checksum> read_;  ///< A head and its twin have the same.
+  std::set<Checksum> lost_;
 };
 
 }  // namespace pluck::sim

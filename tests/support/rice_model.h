@@ -1,4 +1,5 @@
-// The Rice codec of docs/formats.md, one bit at a time. The codec of every processor is compared with it.
+// The Rice codec of docs/internals/formats.md, one bit at a time. The codec of every processor is compared
+// with it.
 #pragma once
 
 #include <algorithm>

@@ -2,6 +2,9 @@
 find_package(GTest REQUIRED)
 find_library(RAPIDCHECK rapidcheck REQUIRED)
 
+# RapidCheck would draw new cases each time. Run the program by hand for those.
+set(same_cases "RC_PARAMS=seed=1 max_success=200")
+
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 list(TRANSFORM sources REPLACE ".*/([^/]+)/[^/]+$" "\\1" OUTPUT_VARIABLE tested)
 list(REMOVE_DUPLICATES tested)
@@ -12,14 +15,16 @@ foreach(part IN LISTS tested)
   target_link_libraries(test_${part} PRIVATE pluck_${part} GTest::gmock GTest::gtest_main ${RAPIDCHECK})
   if(part MATCHES "^(etcd|storage)$")
     pluck_sharded_test(unit.${part} test_${part} 6)
+  elseif(part MATCHES "^(link|readout)$")
+    pluck_sharded_test(unit.${part} test_${part} 6 ${same_cases})
   else()
     add_test(NAME unit.${part} COMMAND test_${part})
-    # RapidCheck would draw new cases each time. Run the program by hand for those.
-    set_property(TEST unit.${part} PROPERTY ENVIRONMENT "RC_PARAMS=seed=1 max_success=200")
+    set_property(TEST unit.${part} PROPERTY ENVIRONMENT ${same_cases})
   endif()
 endforeach()
 target_link_libraries(test_builder PRIVATE pluck_readout)
 target_link_libraries(test_records PRIVATE pluck_output pluck_verify)
 target_link_libraries(test_dump PRIVATE pluck_readout pluck_storage)
+target_link_libraries(test_monitor PRIVATE pluck_check)
 target_link_libraries(test_link PRIVATE pluck_readout)
 target_link_libraries(test_trigger PRIVATE pluck_readout)

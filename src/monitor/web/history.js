@@ -9,12 +9,13 @@ let shownChanges = -1;
 let isLoading = false;
 
 /** @param {HistoryEntry} entry */
-function rowOf({kind, severity, text, raised, length_s: length, times}) {
+function rowOf({kind, severity, text, raised, cleared, length_s: length, times}) {
   const lasted = length === null ? element('td', severity, 'not over') :
                                    element('td', '', length > 0 ? duration(length) : '');
+  const until = cleared === null ? 'so far' : `until ${utcSecond(cleared)}`;
   return element(
       'tr', '', element('td', 'time', utcSecond(raised)), lasted, element('td', severity || 'leader', kind),
-      element('td', 'prose', times > 1 ? `${count(times)} times: ${text}` : text));
+      element('td', 'prose', times > 1 ? `${count(times)} times ${until}: ${text}` : text));
 }
 
 /** @param {number} changes */

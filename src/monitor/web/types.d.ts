@@ -62,6 +62,8 @@ interface HistoryEntry {
   text: string;
   raised: DetectorTime;
   /** Null while it lasts. */
+  cleared: DetectorTime|null;
+  /** Of all its times together. Null while it lasts. */
   length_s: number|null;
   times: number;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "blob/assured_room.h"
 #include "core/wording.h"
@@ -34,8 +35,9 @@ std::vector<uint64_t> needs_of(const DumpCapacity& capacity, std::span<const Wri
   return needs;
 }
 
-/// Only a writer's own host is known to be fast enough for it. The copies that are meant for another node
-/// that is full, or for one that does not answer, go to any other.
+/// The copies that are meant for a node that is full, or that does not answer, go to any other. But a writer
+/// cannot wait, and no host is expected to keep up with more than one other's links beside its own. So each
+/// writer's host that lacks the room needs a host of its own that has some to spare.
 std::optional<std::string> lack_of_room(const DumpCapacity& capacity, const DumpDemand& demand) {
   const std::vector<uint64_t> owed = needs_of(capacity, capacity.owed);
   const std::vector<uint64_t> added = needs_of(capacity, demand.loads);
@@ -58,9 +60,15 @@ std::optional<std::string> lack_of_room(const DumpCapacity& capacity, const Dump
       disks = {disks.free + room.free, disks.owed + owed[node.index], disks.added + added[node.index]};
     }
   }
+  const auto stand_ins = std::ranges::count_if(
+      by_host | std::views::values, [](const Disks& disks) { return disks.free > disks.owed + disks.added; });
+  std::set<std::string_view> full;
   for (const Node& node : capacity.config.nodes_of(Role::readout)) {
-    if (const Disks disks = by_host[node.host]; demand.loads[node.index].unwritten > 0) {
-      if (auto found = lack("the host of " + node.name, disks.free, disks.owed, disks.added)) {
+    const Disks disks = by_host[node.host];
+    if (auto found = lack("the host of " + node.name, disks.free, disks.owed, disks.added);
+        found && demand.loads[node.index].unwritten > 0) {
+      full.insert(node.host);
+      if (std::ssize(full) > stand_ins) {
         return found;
       }
     }

@@ -44,8 +44,6 @@ ShareBook::ShareBook(const TriggerContext& context, const LogWriter& log, const 
   for (const OpenDump& dump : log.state().dumps.open) {
     if (!volumes_.contains(volume_of(dump))) {
       plan(volume_of(dump));
-      // The readout nodes' clocks have not been read yet.
-      volumes_.at(volume_of(dump)).accepted.reset();
     }
   }
 }
@@ -64,9 +62,14 @@ void ShareBook::plan(VolumeId id) {
   }
   Volume& volume = volumes_[id];
   volume.ends_by = context_.world.now() + max_dump_lead;
-  volume.accepted = before.accepted.value_or(std::pair(context_.world.now(), readouts_.detector_now()));
+  volume.accepted = before.accepted;
+  volume.passed = before.passed;
   for (const OpenDump& dump : state.dumps.open) {
     if (volume_of(dump) == id) {
+      volume.accepted = volume.accepted.value_or(std::pair(context_.world.now(), dump.accepted_at));
+      if (dump.written_at) {
+        volume.passed = std::max(volume.passed, detector_of(dump).time_of(samples_of(dump).end));
+      }
       volume.has_rings = have_the_same_samples(dump.run.start.settings, settings_of(context_.config)) &&
                          dump.readout.layout == state.readout.layout &&
                          dump.readout.nodes == state.readout.nodes;
@@ -81,13 +84,13 @@ void ShareBook::plan(VolumeId id) {
   }
 }
 
-/// Clocks that step ahead end no window: the links may keep the true time, or return to it (T5).
+/// Clocks that step ahead end no window: the links may keep the true time, or return to it (T5). A later
+/// leader cannot know how long ago the dump was accepted, so it counts from its own start.
 Duration ShareBook::time_left(const Volume& volume, const Share& share) const {
   const Instant now = context_.world.now();
-  DetectorTime reached = readouts_.detector_now();
-  if (volume.accepted) {
-    reached = std::min(reached, volume.accepted->second + (now - volume.accepted->first));
-  }
+  const auto [known_at, accepted_at] = volume.accepted.value();
+  const DetectorTime surely = accepted_at + (now - known_at);
+  const DetectorTime reached = std::max(volume.passed, std::min(readouts_.detector_now(), surely));
   return std::min(share.plan.end - reached, volume.ends_by - now);
 }
 
@@ -148,6 +151,10 @@ void ShareBook::on_reports(uint32_t writer, DumpReports reports) {
     if (held != held_[writer].end() && reports.serial >= held->second->ordered_in) {
       report.written_bytes = std::min(report.written_bytes, held->second->plan.bytes);
       report.copied_bytes = std::min(report.copied_bytes, report.written_bytes);
+      if (report.is_written && !held->second->is_abandoned) {
+        DetectorTime& passed = volumes_.at(report.share.volume).passed;
+        passed = std::max(passed, held->second->plan.end);
+      }
       held->second->report = std::move(report);
     }
   }
@@ -201,9 +208,14 @@ DumpProgress ShareBook::progress_of(const OpenDump& dump) const {
     progress.copied_bytes = progress.written_bytes = progress.bytes;
     return progress;
   }
+  const bool is_all_written = std::ranges::all_of(log_.state().dumps.open, [&](const OpenDump& each) {
+    return each.written_at || volume_of(each) != volume->first;
+  });
   for (const Share& share : volume->second.shares) {
     progress.bytes += share.plan.bytes;
-    progress.written_bytes += share.report.written_bytes;
+    // What an abandoned share lacks is a gap. A new leader has the log's word before it has the reports.
+    const bool is_written = share.is_abandoned || is_all_written;
+    progress.written_bytes += is_written ? share.plan.bytes : share.report.written_bytes;
     progress.copied_bytes += share.report.copied_bytes;
     if (const uint32_t readout = share.plan.order.share.readout; !share.report.contents) {
       progress.awaited.add({readout, readout + 1});

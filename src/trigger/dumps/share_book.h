@@ -29,8 +29,9 @@ class ShareBook {
   struct Volume {
     std::vector<Share> shares;  ///< By ascending readout node.
     Instant ends_by;            ///< Whatever the clocks do (T5).
-    /// When this leader accepted its first dump, by both clocks.
+    /// When its first dump was accepted, and a moment by which that had happened.
     std::optional<std::pair<Instant, DetectorTime>> accepted;
+    DetectorTime passed;  ///< A time that some host has written up to.
     bool has_rings = true;
 
     bool is_secured() const;

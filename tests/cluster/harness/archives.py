@@ -1,4 +1,4 @@
-"""Reads archives by docs/archive.md alone, and runs `pluck archive` with faults."""
+"""Reads archives by docs/reference/archive-format.md alone, and runs `pluck archive` with faults."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Finds single blobs in segments, as docs/storage.md describes them, and damages every copy."""
+"""Finds single blobs in segments, by docs/internals/formats.md, and damages every copy."""
 
 import re
 import struct

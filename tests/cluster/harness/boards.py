@@ -1,4 +1,4 @@
-"""Link hardware as docs/links.md describes it, and what tests of real links ask a cluster."""
+"""Link hardware by docs/reference/link-protocol.md, and what tests of real links ask a cluster."""
 
 import contextlib
 import functools

@@ -262,7 +262,9 @@ class Cluster:
         eventually(is_healthy, "every node to be ready")
 
     def alarms_of(self, name):
-        return [alarm for alarm in self.status()["alarms"] if alarm.startswith(name)]
+        causes = self.status()["alarm_details"]
+        texts = [alarm["text"] for cause in causes for alarm in [cause, *cause["related"]]]
+        return [text for text in texts if text.startswith(name)]
 
     def wipe(self, *names):
         self.note(f"wipe {names}")

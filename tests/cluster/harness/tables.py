@@ -1,4 +1,4 @@
-"""Reads an export with `--layout tables` with h5py, as docs/export.md describes it."""
+"""Reads an export with `--layout tables` with h5py, as docs/reference/exports.md describes it."""
 
 import base64
 

@@ -1,4 +1,6 @@
 // Links that follow their host's clock back, and decisions that no clock of the cluster fits.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -94,6 +96,18 @@ TEST_P(Scenario, AStepThatIsOverBeforeNewRingsHaveAKeepIsKnownToo) {
   trial.run_for(GetParam() % 2 == 0 ? 900ms : 1500ms);
   const Attempt& second = trial.submit(decision(AllModules{}, first - trial.loop.clock()));
   expect_second_pass(answered(second), trial);
+}
+
+/// It is expected to fail.
+TEST_P(Scenario, RingsThatBeginJustBeforeTheEndOfTheLastRecordKnowIt) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const DetectorTime first = save_a_window(trial, decision());
+  carry_out(RollRun{RunNumber{2}});
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 300ms);
+  set_back_readout_host(trial, trial.loop.clock() - first + 300ms + 30ms);
+  trial.run_for(1s);
+  const Attempt& second = answered(trial.submit(decision(AllModules{}, first - trial.loop.clock())));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second.complete, false) << "bug 500: the step goes unseen", "bug 500");
 }
 
 TEST_P(Scenario, ANewLeaderSavesNoRepeatedTimeBeforeItHasHeardTheNode) {

@@ -48,10 +48,18 @@ class Dumps : public Scenario {
     EXPECT_TRUE(attempt.is_open());
     return attempt;
   }
-  static void cut_all_power(Trial& trial) {
+  static std::set<std::string> hosts_of(const Trial& trial) {
     std::set<std::string> hosts;
     std::ranges::transform(trial.config.nodes, std::inserter(hosts, hosts.end()), &Node::host);
-    for (const std::string& host : hosts) {
+    return hosts;
+  }
+  static void jump_all_clocks(Trial& trial, Duration offset, Duration length) {
+    for (const std::string& host : hosts_of(trial)) {
+      trial.faults.jump_clock(host, offset, length);
+    }
+  }
+  static void cut_all_power(Trial& trial) {
+    for (const std::string& host : hosts_of(trial)) {
       trial.faults.power_off(host, 1s);
     }
     trial.faults.replace_etcd(1s);
@@ -133,6 +141,18 @@ TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
   }
 }
 
+TEST_P(Dumps, OutlastClocksThatAreAheadForAMomentAndATakeoverInIt) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& attempt = accepted(trial.submit(dump(2 * very_long)));
+  trial.run_for(1s);
+  jump_all_clocks(trial, 60s, 6s);
+  trial.run_for(3s);
+  trial.faults.crash(trial.leader(), 1s);
+  for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + very_long);
+  }
+}
+
 TEST_P(Dumps, OutlastClocksThatAreAheadForAMoment) {
   Trial& trial = begin(small_config({.readouts = 1}));
   const Attempt& attempt = accepted(trial.submit(dump(2 * very_long)));
@@ -144,6 +164,38 @@ TEST_P(Dumps, OutlastClocksThatAreAheadForAMoment) {
   for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
     EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + very_long);
   }
+}
+
+TEST_P(Dumps, WaitForADeadHostAfterATakeoverUnderClocksThatAreAhead) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& attempt = accepted(trial.submit(dump(3 * very_long)));
+  trial.run_for(1s);
+  jump_all_clocks(trial, 60s, very_long);
+  trial.faults.crash(trial.node(Role::readout, 0), very_long);
+  trial.faults.crash(trial.leader(), 1s);
+  for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + 2 * very_long);
+  }
+}
+
+TEST_P(Dumps, LackOnlyWhatTheirLinksLeapOverForGood) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& attempt = accepted(trial.submit(dump(3 * very_long)));
+  trial.run_for(1s);
+  jump_all_clocks(trial, very_long, 1h);
+  const std::vector<Gap> gaps = gaps_of(answered(attempt, 60s));
+  EXPECT_THAT(gaps, Not(IsEmpty()));
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.reason, GapReason::link_gap);
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + very_long + 2s);
+  }
+}
+
+TEST_P(Dumps, AreTakenAndCompleteAlthoughOneHostsDiskIsFull) {
+  Trial& trial = begin(folded_config());
+  trial.faults.trouble_disk(StorageId{2}, Faults::DiskTrouble::full, 1h);
+  trial.run_for(5s);
+  EXPECT_THAT(gaps_of(answered(accepted(trial.submit(dump())), 60s)), IsEmpty());
 }
 
 TEST_P(Dumps, ThatOverlapAreStoredOnce) {

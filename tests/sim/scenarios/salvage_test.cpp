@@ -1,7 +1,11 @@
 // Two lost disks, and the end of the log that may have gone with them.
+#include <gtest/gtest-spi.h>
+
 #include "log/reserve.h"
+#include "sim/archiving.h"
 #include "sim/lost_disks.h"
 #include "sim/scenarios/scenario.h"
+#include "storage/segment_format.h"
 
 namespace pluck::sim {
 namespace {
@@ -14,8 +18,9 @@ constexpr StorageId third{2};
 
 class TwoDisks : public Scenario {
  protected:
+  virtual Config configure() const { return small_config(); }
   void SetUp() override {
-    trial = &begin();
+    trial = &begin(configure());
     loss.emplace(*trial).allow_lost_disks();
     salvager.emplace(*trial);
     answered(trial->submit(decision()));
@@ -196,6 +201,44 @@ TEST_P(TwoDisks, NoRunNumberIsUsedThatTheThirdNodeHasNotReserved) {
   EXPECT_EQ(trial->ledger.state().run, RunNumber{1 + reserved_runs});
   EXPECT_TRUE(lose_two_and_start_cold());
   salvager->salvage();
+}
+
+class TwoDisksAndAnArchive : public TwoDisks {
+  Config configure() const override { return with_archive(small_config(), 1s); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoDisksAndAnArchive, testing::Values(1), testing::PrintToStringParamName());
+
+/// It is expected to fail.
+TEST_P(TwoDisksAndAnArchive, ThePacksOfARunThatASalvageGaveUpAreFreed) {
+  const RunNumber given_up{2};
+  const auto has_its_packs = [&] {
+    return std::ranges::any_of(trial->cluster.disk(third).files, [&](const auto& file) {
+      const std::optional<SegmentName> name = SegmentName::parse(file.first);
+      return name && name->run == given_up;
+    });
+  };
+  // The third node gets packs, and no page.
+  const auto tap = trial->cluster.network.tap;
+  trial->cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    dispatch<PutBlob>(Message(messages.front()), [&](const PutBlob& put) {
+      if (put.label.kind != BlobKind::pack && to == trial->node(Role::storage, third.value).id) {
+        messages.clear();
+      }
+    });
+  };
+  carry_out(RollRun{given_up});
+  trial->await("a pack on the third node",
+               [&] { return answered(trial->submit(decision())).complete && has_its_packs(); });
+  EXPECT_TRUE(lose_two_and_start_cold());
+  trial->cluster.network.tap = tap;
+  salvager->salvage();
+  trial->run_for(1s);
+  ASSERT_TRUE(trial->ledger.state().skipped.contains(given_up));
+  carry_out(StartRun{next_run(trial->ledger.state())});
+  trial->run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_its_packs()) << "bug 492: they are in no volume", "bug 492");
 }
 
 }  // namespace

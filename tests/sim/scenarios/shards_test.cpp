@@ -15,6 +15,8 @@ class Sharded : public Scenario {
     trial.run_for(3s);
     return trial;
   }
+  /// Freezes its thread, and gives it more work than may be on its way.
+  SimWorld& put_second_shard_behind(Trial& trial);
 };
 
 /// The leader's thread that talks to the readout node.
@@ -46,23 +48,50 @@ TEST_P(Sharded, AcceptedWaitsOnlyForTheTriggersOwnShards) {
   EXPECT_FALSE(on_both.trigger.has_value());
 }
 
-TEST_P(Sharded, AShardThatIsBehindHoldsUpOnlyItsOwnTriggers) {
+Config with_many_modules() {
   Config config = small_config();
   config.detector = {.modules = 256, .links_per_module = 1, .channels = 1, .sample_period = 1ms};
   config.selection.weights.assign(config.detector.modules, 1);
-  Trial& trial = begin_with_threads(config);
+  return config;
+}
+
+SimWorld& Sharded::put_second_shard_behind(Trial& trial) {
+  const uint32_t modules = trial.config.detector.modules;
   ListedModules of_second;
-  for (ModuleId module{config.detector.modules / 2}; module.value < config.detector.modules; ++module) {
+  for (ModuleId module{modules / 2}; module.value < modules; ++module) {
     of_second.modules.push_back(module);
   }
   answered(trial.submit(decision()));
-  SimWorld* const behind = thread_for(trial, 1);
-  behind->pause();
+  SimWorld& behind = *thread_for(trial, 1);
+  behind.pause();
   for (int count = 0; count < 2500; ++count) {
     trial.submit(decision(of_second, 0s, 1ms));
   }
+  return behind;
+}
+
+TEST_P(Sharded, AShardThatIsBehindHoldsUpOnlyItsOwnTriggers) {
+  Trial& trial = begin_with_threads(with_many_modules());
+  SimWorld& behind = put_second_shard_behind(trial);
   EXPECT_EQ(answered(trial.submit(decision(module(0))), 250ms).complete, true);
-  behind->resume();
+  behind.resume();
+}
+
+TEST_P(Sharded, AShardThatLagsForLongerThanTheWaitMakesOnlyItsModulesBusy) {
+  Config config = with_many_modules();
+  config.max_wait = 100ms;
+  Trial& trial = begin_with_threads(config);
+  SimWorld& behind = put_second_shard_behind(trial);
+  trial.run_for(50ms);
+  const Attempt& within_the_wait = trial.submit(decision(module(255)));
+  trial.run_for(120ms);
+  const Attempt& on_first = trial.submit(decision(module(0)));
+  EXPECT_EQ(answered(trial.submit(decision(module(255))), 80ms).refusal, RefusalReason::busy);
+  behind.resume();
+  EXPECT_EQ(answered(on_first).complete, true);
+  EXPECT_EQ(answered(within_the_wait).complete, true);
+  trial.run_for(500ms);
+  EXPECT_EQ(answered(trial.submit(decision(module(255)))).complete, true);
 }
 
 TEST_P(Sharded, AnInterimRecordHasThePiecesOfAllShards) {

@@ -48,6 +48,37 @@ TEST_P(Scenario, ARetryThatIsSoughtInTheLogWhileItsFirstAttemptIsSavedIsStillARe
     const Attempt& first = trial.submit(old, 0);
     trial.run_for(500us);
     const Attempt& retry = trial.submit(old, 1);
+    // While most reads of all disks fail, it is luck when a pack in doubt shows two copies at once.
+    const auto is_judged = [](const Attempt& attempt) { return attempt.trigger || !attempt.is_open(); };
+    trial.await("both to be judged", [&] { return is_judged(first) && is_judged(retry); }, 15s);
+    set_read_errors(0);
+    EXPECT_EQ(answered(first).trigger, answered(retry).trigger);
+  }
+}
+
+TEST_P(Scenario, ASoughtRetryAndItsFirstAttemptEndWhileReadsFail) {
+  Config config = small_config();
+  config.hold = 6s;
+  Trial& trial = begin(config);
+  const auto set_read_errors = [&](double chance) {
+    for (const Node& node : trial.config.nodes_of(Role::storage)) {
+      trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
+    }
+  };
+  for (int times = 0; times < 20; ++times) {
+    // Only a leader that has just read the log must search it for a time that no earlier decision had.
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      trial.faults.crash(node, 50ms);
+    }
+    answered(trial.submit(decision(), 0));
+    answered(trial.submit(decision(), 1));
+    set_read_errors(0.6);
+    // Its time is older than the leader remembers, and its window is not.
+    Decision old = decision(module(0), -5500ms, 0s);
+    old.after = 5500ms;
+    const Attempt& first = trial.submit(old, 0);
+    trial.run_for(500us);
+    const Attempt& retry = trial.submit(old, 1);
     EXPECT_EQ(answered(first).trigger, answered(retry).trigger);
     set_read_errors(0);
   }

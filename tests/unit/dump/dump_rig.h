@@ -95,6 +95,7 @@ class DumpRig final : public SimulatedStorage, private Machine {
   std::vector<Gap> check() {
     const ShareContents contents = share.value().contents.value();
     SamplesByLink found;
+    EXPECT_TRUE(contents.manifests.empty() || twin_after(contents.manifests, contents.manifests[0].blob.id));
     for (const ManifestRef& head : contents.manifests) {
       const DumpManifest manifest = check_manifest(head.blob, found);
       for (const EarlierManifest& earlier : manifest.earlier) {
@@ -115,6 +116,7 @@ class DumpRig final : public SimulatedStorage, private Machine {
   uint64_t speed = 0;
   std::set<uint32_t> silent;  ///< Links.
   Duration lag{};             ///< Of all links.
+  Duration leaders_lead{};
   bool is_led = true;
   bool is_given_up = false;  ///< Then readout-1 has the order.
   uint32_t most_gaps = 1000;
@@ -187,7 +189,7 @@ class DumpRig final : public SimulatedStorage, private Machine {
         DumpOrder& order = orders.orders.emplace_back(
             DumpOrder{.share = {volume_id(label.run, first_dump_volume), label.run_id},
                       .has_rings = !is_given_up,
-                      .ends_in = ends_at_ - loop.clock(),
+                      .ends_in = ends_at_ - loop.clock() - leaders_lead,
                       .most_gaps = most_gaps});
         for (const auto& [link, samples] : wanted.sets()) {
           order.wanted.push_back({{link, link + 1}, samples.ranges});

@@ -2,6 +2,7 @@
 
 #include "blob/dump_places.h"
 #include "dump_rig.h"
+#include "format/decision.h"
 
 namespace pluck {
 namespace {
@@ -73,6 +74,56 @@ TEST(Dump, WaitsForItsLinksAlthoughItsHostsClockIsAhead) {
   rig.order(0s, 10s);
   rig.loop.run_for(1s);
   rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, 1h);
+  expect_complete(rig);
+}
+
+TEST(Dump, BelievesItsLinksIfEveryClockWasAheadFromTheStart) {
+  DumpRig rig;
+  rig.leaders_lead = 1h;
+  rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, 1h);
+  rig.loop.run_for(3s);
+  rig.order(0s, 10s);
+  expect_complete(rig);
+}
+
+TEST(Dump, WaitsForSilentLinksThroughARestartWhileEveryClockIsAhead) {
+  DumpRig rig;
+  rig.silent = {0, 1, 2, 3};
+  rig.order(10s, 12s);
+  rig.loop.run_for(1s);
+  rig.readout().crash();
+  rig.leaders_lead = 1h;
+  rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, 1h);
+  rig.start_readout();
+  rig.loop.run_for(7s);
+  rig.silent.clear();
+  expect_complete(rig);
+}
+
+TEST(Dump, EndsByTheSteadyClockIfItsTimeNeverComes) {
+  DumpRig rig;
+  rig.silent = {0, 1, 2, 3};
+  rig.order(1s, 2s);
+  rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, -1h);
+  ASSERT_TRUE(rig.gets_two_copies(max_dump_lead + 15s));
+  EXPECT_EQ(rig.check().size(), 4);
+}
+
+TEST(Dump, ItsHeadAndTheTwinAreOnThreeDisks) {
+  DumpRig rig;
+  rig.order(0s, 2s);
+  expect_complete(rig);
+  std::set<StorageId> disks;
+  for (const ManifestRef& head : rig.share->contents->manifests) {
+    disks.insert({head.blob.first_copy, head.blob.second_copy});
+  }
+  EXPECT_EQ(disks.size(), 3);
+}
+
+TEST(Dump, GoesToOtherDisksIfItsOwnIsFull) {
+  DumpRig rig;
+  rig.disks[0].conditions.capacity = 0;
+  rig.order(-3s, 15s);
   expect_complete(rig);
 }
 
@@ -195,6 +246,25 @@ TEST(Dump, KeepsWhatWasSyncedThroughAPowerCut) {
     EXPECT_TRUE(gap.reason == GapReason::overwritten || gap.range.begin >= window.begin + 15'000);
     EXPECT_GE(gap.range.begin, window.begin + 8500);
     EXPECT_LE(gap.range.end, window.begin + 15'000 + frame_samples);
+  }
+}
+
+TEST(Dump, KeepsWhatWasSyncedAlthoughAnotherLinksWindowBeginsAfterThePowerCut) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 20s, {LinkId{0}, LinkId{2}});
+  rig.order(15s, 17s);
+  rig.loop.run_for(10s);
+  rig.cut_power();
+  rig.is_led = false;
+  rig.loop.run_for(1s);
+  rig.restore_power();
+  rig.loop.run_for(1s);
+  rig.is_led = true;
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  ASSERT_FALSE(gaps.empty());
+  for (const Gap& gap : gaps) {
+    EXPECT_GE(gap.range.begin, window.begin + 8500);
   }
 }
 

@@ -54,5 +54,32 @@ TEST(TeamWork, ATeamThatFallsBehindGivesEachMemberAThread) {
   EXPECT_EQ(threads.size(), 3);
 }
 
+TEST(TeamWork, ATeamThatGetsNoThreadsGoesOnAlone) {
+  pthread_attr_t attributes{};
+  size_t usual_stack = 0;
+  ASSERT_EQ(::pthread_getattr_default_np(&attributes), 0);
+  ::pthread_attr_getstacksize(&attributes, &usual_stack);
+  const auto set_stack = [&](size_t bytes) {
+    ::pthread_attr_setstacksize(&attributes, bytes);
+    ::pthread_setattr_default_np(&attributes);
+  };
+  std::stop_source stop;
+  std::atomic<int> turns = 0;
+  const MembersWork work = [&](Range<size_t> members, const GoOn& go_on) {
+    EXPECT_EQ(members, (Range<size_t>{4, 7}));
+    if (++turns == 2) {
+      stop.request_stop();
+    }
+    while (go_on(true)) {
+      std::this_thread::sleep_for(1ms);
+    }
+  };
+  set_stack(size_t{1} << 60);
+  work_as_team({4, 7}, work, stop.get_token());
+  set_stack(usual_stack);
+  ::pthread_attr_destroy(&attributes);
+  EXPECT_EQ(turns, 2);
+}
+
 }  // namespace
 }  // namespace pluck

@@ -43,6 +43,14 @@ TEST(Logbook, AFloodPushesOutOnlyItsOwnKindAndNothingThatLasts) {
   EXPECT_EQ(book.entries(), (std::vector{entry(1, "command"), lasting, entry(99), entry(100)}));
 }
 
+TEST(Logbook, ItBeginsAnewOnlyIfNoCopyIsLeft) {
+  Logbook emptied;
+  emptied.merge(first_entry(DetectorTime{9s}));
+  emptied.merge(first_entry(DetectorTime{1s}));
+  emptied.merge(first_entry(DetectorTime{12s}));
+  EXPECT_EQ(emptied.entries(), std::vector{first_entry(DetectorTime{1s})});
+}
+
 TEST(Logbook, ChangesComeInPiecesAndNoneIsMissed) {
   Logbook book;
   for (uint64_t id = 1; id <= 1000; ++id) {

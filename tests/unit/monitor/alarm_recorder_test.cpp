@@ -54,6 +54,7 @@ TEST_F(Recorder, AnAlarmThatComesAndGoesAllNightHasThreeEntries) {
     poll();
   }
   EXPECT_THAT(lines(), ElementsAre("1-2 x1 no data", "3-4 x1 no data", "5-20000 x9998 no data"));
+  EXPECT_EQ(book.entries().back().lasted(), 9998s);
 }
 
 TEST_F(Recorder, AFigureThatRisesAllNightCostsFewWrites) {

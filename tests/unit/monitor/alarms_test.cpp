@@ -53,6 +53,25 @@ class Alarms : public HealthyCluster {
                             .name = "archiver-0"});
     status.reports.emplace_back(Report{.ready = true, .clock = status.during.begin, .metrics = {{"fit", 1}}});
   }
+
+  /// As the monitor node does. The trend `past` is only of earlier polls.
+  void poll_for(Duration length, std::string_view past = "") {
+    const auto publish = [this] {
+      set_trend(aftermath_metric, static_cast<double>(aftermath.symptoms().to_ulong()));
+    };
+    for (const Instant end = now + length; now < end; now += 1s) {
+      const std::optional<Report> whole = report_of("monitor-0");
+      set_trend(past, 0);
+      aftermath.follow(now, find_alarms(status, config));
+      report_of("monitor-0") = whole;
+      publish();
+      aftermath.add(now, find_alarms(status, config));
+      publish();
+    }
+  }
+
+  Aftermath aftermath;
+  Instant now;
 };
 
 auto alarm(const std::string& kind, const std::string& words) {
@@ -88,6 +107,7 @@ TEST_F(Alarms, AHostThatMayBeCutOffDoesNotSayThatNothingIsRecorded) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "no trigger node leads, so no trigger is accepted")));
   EXPECT_EQ(recording(), "nothing");
   cut_off("trigger-1");
+  cut_off("readout-1");
   EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "either the asking host is cut off")));
   EXPECT_THAT(advice(), AllOf(StartsWith("First ask `pluck status`"), HasSubstr("host beyond")));
   EXPECT_EQ(recording(), "unknown");
@@ -127,14 +147,6 @@ TEST_F(Alarms, AFrozenLeaderHasOneWhichSaysHowToRestartIt) {
 }
 
 TEST_F(Alarms, TheBacklogThatAFaultLeavesIsBlamedOnTheRateOnlyIfItLasts) {
-  Aftermath aftermath;
-  Instant now;
-  const auto poll_for = [&](Duration length) {
-    for (const Instant end = now + length; now < end; now += 1s) {
-      aftermath.add(now, find_alarms(status, config));
-      set_trend(aftermath_metric, static_cast<double>(aftermath.symptoms().to_ulong()));
-    }
-  };
   const std::optional<Report> report = std::exchange(report_of("builder-0"), std::nullopt);
   leader().busy = DeadCause::backlog;
   leader().modules[4].busy = true;
@@ -147,6 +159,37 @@ TEST_F(Alarms, TheBacklogThatAFaultLeavesIsBlamedOnTheRateOnlyIfItLasts) {
   leader().busy.reset();
   poll_for(Aftermath::length + 3s);
   EXPECT_THAT(alarms(), ElementsAre(StartsWith("modules_busy")));
+}
+
+TEST_F(Alarms, WhatHasStoppedAndComesAgainIsANewFault) {
+  const std::optional<Report> report = std::exchange(report_of("builder-0"), std::nullopt);
+  set_trend(wait_p99_metric, 2);
+  poll_for(2s);
+  report_of("builder-0") = report;
+  poll_for(1s, wait_p99_metric);
+  poll_for(1s);
+  poll_for(Aftermath::calm_polls * 1s, wait_p99_metric);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("recovering", "+slow_records")));
+  poll_for(1s);
+  EXPECT_THAT(alarms(), ElementsAre(StartsWith("slow_records")));
+}
+
+TEST_F(Alarms, NodesThatTheLeaderHearsAreNotSaidToCauseGaps) {
+  for (const std::string_view name : {"readout-7", "storage-1", "storage-2"}) {
+    config.nodes[config.find_node(name).value().value].rack = "r3";
+    report_of(name).reset();
+  }
+  status.heard_by_leader = {config.find_node("readout-7").value()};
+  EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "cut off from readout-7, storage-1, storage-2;")));
+  EXPECT_THAT(advice(), StartsWith("Restart none"));
+  EXPECT_EQ(find_alarms(status, config)[0].severity, Severity::warning);
+  report_of("readout-99").reset();
+  EXPECT_THAT(alarms(),
+              ElementsAre(alarm("readout_silent", "from readout-99, so records"), StartsWith("node_silent")));
+  report_of("trigger-0").reset();
+  status.leader.reset();
+  status.heard_by_leader.clear();
+  EXPECT_THAT(alarms(), testing::Contains(alarm("rack_silent", "unless only the asking host is cut off")));
 }
 
 TEST_F(Alarms, ADeadStandbyDoesNotExplainAnOverload) {
@@ -302,6 +345,34 @@ TEST_F(Alarms, AnExclusionHidesNoOtherGaps) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("links_excluded", "+records_incomplete")));
   set_trend(unexcused_metric, 2);
   EXPECT_THAT(alarms(), testing::Contains(alarm("records_incomplete", "7")));
+}
+
+TEST_F(Alarms, ExcludingEveryLinkIsCritical) {
+  state().excluded.add({LinkId{1}, LinkId{1500}});
+  EXPECT_EQ(find_alarms(status, config).at(0).severity, Severity::warning);
+  state().excluded.add({LinkId{0}, LinkId{1}});
+  EXPECT_EQ(find_alarms(status, config).at(0).severity, Severity::critical);
+  EXPECT_EQ(recording(), "nothing");
+}
+
+TEST_F(Alarms, AStepOfALinksClockHasOneWhichHidesNoOtherLinksLosses) {
+  const std::string step = "the clock of link 3 is 5.0 s ahead of the host's after a step";
+  const std::string dropped = "70 samples dropped for a wrong timestamp, on link 3";
+  report_of("readout-3")->alarms = {step, dropped};
+  poll_for(2s);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("readout_trouble", "after a step +readout_trouble")));
+  report_of("readout-3")->alarms = {"900 samples lost on link 3", dropped};
+  poll_for(9s);
+  EXPECT_THAT(alarms(), ElementsAre(StartsWith("recovering")));
+
+  report_of("readout-3")->alarms = {step};
+  report_of("readout-5")->alarms = {"8 samples lost on link 5"};
+  poll_for(2s);
+  EXPECT_THAT(alarms(), testing::UnorderedElementsAre(alarm("readout_trouble", "link 3"),
+                                                      alarm("readout_trouble", "link 5")));
+  report_of("readout-3")->alarms = {};
+  poll_for(1s);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("readout_trouble", "link 5")));
 }
 
 TEST_F(Alarms, APulserDoesNotHideADeadSource) {

@@ -91,7 +91,9 @@ class DumpTest : public testing::Test, public FakeLog {
         }
         add_pack(manifest, {all.links, samples(at, at + pack_length)}, gaps);
       }
-      entry.manifests.push_back(manifest.as_head(store(manifest, all)));
+      for (int name = 0; name < (has_twins ? 2 : 1); ++name) {
+        entry.manifests.push_back(manifest.as_head(store(manifest, has_twins ? LinkStretch{} : all)));
+      }
     }
     const SampleRange window = samples(3, length - 2);
     return {.accepted = dump(9, window),
@@ -126,6 +128,7 @@ class DumpTest : public testing::Test, public FakeLog {
     return found;
   }
 
+  bool has_twins = true;
   std::map<BlobId, LinkStretch> needed_for;  ///< Each blob of the dump.
 
  private:
@@ -159,6 +162,7 @@ TEST_F(DumpTest, AnyExcerptHasExactlyItsSamplesButForGapsAndLostBlobs) {
   for (int round = 0; round < 300; ++round) {
     std::vector<Gap> gaps{{LinkId(random() % 3), draw_range()}, {LinkId(6 + random() % 3), draw_range()}};
     needed_for.clear();
+    has_twins = round % 2 == 0;
     Record part = write_dump(200, 10, gaps);
     if (round % 3 == 0) {
       DumpEntry entry = *part.dump;
@@ -224,6 +228,7 @@ TEST_F(DumpTest, LinksLargerThanTheCacheAreReadOnce) {
 }
 
 TEST_F(DumpTest, ABlobThatIsOutOfReachOrLostLateFailsTheRecordOnceAndIsNoGap) {
+  has_twins = false;  // So that every blob is needed.
   const Record whole = write_dump(200, 10);
   const Record small = record(samples(10, 20), {write_pack({piece(0, {samples(0, 50)})})});
   for (const BlobId& id : std::views::keys(needed_for)) {
@@ -244,8 +249,20 @@ TEST_F(DumpTest, ABlobThatIsOutOfReachOrLostLateFailsTheRecordOnceAndIsNoGap) {
   }
 }
 
-TEST_F(DumpTest, EachBlobIsNamedOnce) {
+TEST_F(DumpTest, AHostsPartIsLostOnlyWithItsHeadAndTheTwin) {
+  const Record whole = write_dump(200, 10);
+  for (const size_t place : {0, 3, 1}) {
+    blobs.lost.insert(whole.dump->manifests[place].blob.id);
+    StrictSink sink(detector);
+    ASSERT_TRUE(read({whole}, sink));
+    EXPECT_THAT(sink.ended, ElementsAre(9));
+    EXPECT_EQ(sink.prepared[0].complete(), place != 1);
+  }
+}
+
+TEST_F(DumpTest, EachBlobIsNamedOnceAlthoughAHeadIsLost) {
   const Record whole = write_dump(2000, 10);
+  blobs.lost = {whole.dump->manifests[0].blob.id};
   DumpBlobs walk(blobs);
   walk.add(whole.dump->manifests);
   walk.add(whole.dump->manifests);

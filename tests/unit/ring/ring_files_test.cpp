@@ -69,6 +69,18 @@ TEST_F(RingFiles, TheRingsWriterKeepsDeletedHoldAreasUntilAnotherClusterHasItsOw
   EXPECT_EQ(run_readout("old"), std::byte{0});
 }
 
+TEST_F(RingFiles, ADumpAloneKeepsThemFromBeingDeletedOrReplaced) {
+  const HoldLayout layout(config, RingLayout(config, 0));
+  const auto rings = open();
+  HoldLayout::dump_epoch.in(SharedFile::open(config, 0, layout, "old").value()->memory()).front() = 7;
+  EXPECT_FALSE(SharedFile::open(config, 0, layout, "new"));
+  EXPECT_TRUE(rings->keep_if_claimed(layout));
+  std::filesystem::remove_all(shared_memory_dir(config));
+  EXPECT_TRUE(rings->keep_if_claimed(layout));
+  const auto holds = SharedFile::open(config, 0, layout, "old").value();
+  EXPECT_EQ(HoldLayout::dump_epoch.in(holds->memory()).front(), 7);
+}
+
 TEST_F(RingFiles, HaveNoHoleThatAFullFilesystemCouldRefuse) {
   const RingLayout rings(config, 0);
   ASSERT_TRUE(SharedFile::open(config, 0, rings));

@@ -33,9 +33,17 @@ class Capacity : public testing::Test {
                         .assured_bytes = 150 * gigabyte};
 };
 
-TEST_F(Capacity, AWritersHostNeedsRoomBesideWhatOpenDumpsAreOwed) {
+TEST_F(Capacity, AWritersHostThatIsFullNeedsOnlyTheClustersRoom) {
+  config.nodes.front().host = config.nodes_of(Role::storage)[0].host;
+  capacity.rooms[0].free = 0;
+  capacity.assured_bytes = 120 * gigabyte;
+  EXPECT_EQ(capacity.room(rates).now, 120s);
+}
+
+TEST_F(Capacity, AWritersHostWithoutAStandInNeedsRoomBesideWhatOpenDumpsAreOwed) {
   config.nodes.front().host = config.nodes_of(Role::storage)[1].host;
   places.front() = {StorageId{1}, StorageId{0}};
+  capacity.rooms[0].free = capacity.rooms[2].free = 0;
   EXPECT_EQ(capacity.room(rates).now, 120s);
   capacity.owed = {{.unwritten = 50 * gigabyte, .uncopied = 50 * gigabyte}};
   const DumpRoom room = capacity.room(rates);

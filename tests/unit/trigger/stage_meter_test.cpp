@@ -18,12 +18,13 @@ Config many_hosts() {
 class Stages : public testing::Test {
  protected:
   /// Every builder makes a part each 100 ms. Those of builder 7 take `store_time`, and the others' 10 ms.
-  void work(Duration length, Duration store_time) {
+  void work(Duration length, Duration store_time, bool is_late = false) {
     std::vector<Part> parts(150);
     for (uint32_t builder = 0; builder < parts.size(); ++builder) {
       parts[builder] = {
           .builder = builder, .fetch_time = 2ms, .store_time = builder == 7 ? store_time : 10ms};
     }
+    parts[7].was_late = is_late;
     for (const Instant end = now + length; now < end; now += 100ms) {
       meter.count_relieved(relieved);
       meter.count_batch(0, now, now, now, parts);
@@ -61,9 +62,13 @@ TEST_F(Stages, AHostIsSlowOnlyWhileItStaysFarBehindTheOthers) {
   EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
 }
 
-TEST_F(Stages, ARelievedHostIsSlowThoughItsPartsAreQuick) {
+TEST_F(Stages, ARelievedHostWasSlowUntilItsLastLatePart) {
   relieved.add({7, 8});
-  work(13s, 5ms);
+  work(1s, 5ms, true);
+  work(12s, 5ms);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 2s);
+  work(100ms, 5ms, true);
+  work(5s, 5ms);
   EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");
   EXPECT_GE(meter.slowest(now).hosts.at(0).slow_for, 10s);
   relieved = {};
