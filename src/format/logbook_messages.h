@@ -25,7 +25,9 @@ struct LogbookEntry {
   DetectorTime raised;
   std::optional<DetectorTime> cleared;  ///< Nothing while it lasts. For what takes no time it is `raised`.
   uint64_t times = 1;                   ///< How often an alarm was raised between the two.
-  Duration calm{};                      ///< For how long between the two it did not stand.
+
+  Since<5> version_5;
+  Duration calm{};  ///< For how long between the two it did not stand.
 
   std::optional<Duration> lasted() const {
     return cleared ? std::optional(*cleared - raised - calm) : std::nullopt;

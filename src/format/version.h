@@ -11,11 +11,11 @@ namespace pluck {
 
 using FormatVersion = uint32_t;
 
-inline constexpr FormatVersion newest_version = 4;
+inline constexpr FormatVersion newest_version = 5;
 /// Pages of every version are read, but version 1's messages had no checksum and are not spoken.
 inline constexpr FormatVersion oldest_spoken_version = 2;
 /// The version in which a leader writes pages. Readers of earlier versions can follow the log up to it.
-inline constexpr FormatVersion written_page_version = 4;
+inline constexpr FormatVersion written_page_version = 5;
 
 /// A member of this type says that the members after it were added in that version. They are left out of
 /// earlier versions' bytes, and keep their default values when those are read.
