@@ -23,8 +23,7 @@ Bytes in_envelope(const Value& value) {
 }
 
 /// Nothing if it is damaged, or of a later version. Padding may follow it.
-template <class Value>
-std::optional<Value> open_envelope(ByteView bytes) {
+inline std::optional<Envelope> sound_envelope(ByteView bytes) {
   Decoder decoder(bytes);
   Envelope envelope;
   decoder.get(envelope);
@@ -32,7 +31,13 @@ std::optional<Value> open_envelope(ByteView bytes) {
       envelope.sum != checksum(envelope.contents.view())) {
     return std::nullopt;
   }
-  return decode<Value>(envelope.contents.view(), envelope.version);
+  return envelope;
+}
+
+template <class Value>
+std::optional<Value> open_envelope(ByteView bytes) {
+  const std::optional<Envelope> envelope = sound_envelope(bytes);
+  return envelope ? decode<Value>(envelope->contents.view(), envelope->version) : std::nullopt;
 }
 
 }  // namespace pluck

@@ -20,6 +20,17 @@ constexpr size_t max_file_bytes = 2 * max_logbook_entries * max_record_bytes;
 /// The file's time of change says until when it was in use. Setting that needs no room on the disk.
 constexpr Duration touch_every = 1s;
 
+/// Commit 25d54eaa wrote the entries of version 5, and called them version 4.
+std::optional<LogbookEntry> open_entry(ByteView record) {
+  const std::optional<Envelope> envelope = sound_envelope(record);
+  if (!envelope) {
+    return std::nullopt;
+  }
+  const ByteView contents = envelope->contents.view();
+  std::optional<LogbookEntry> entry = decode<LogbookEntry>(contents, envelope->version);
+  return !entry && envelope->version == 4 ? decode<LogbookEntry>(contents, 5) : entry;
+}
+
 }  // namespace
 
 fs::path logbook_path(const Config& config, const Node& node) {
@@ -39,7 +50,7 @@ bool parse_logbook(std::string_view records, Logbook& into) {
   for (size_t place = 0; (place = records.find(record_mark, place)) != std::string_view::npos;) {
     place += record_mark.size();
     const std::string_view record = records.substr(place, max_record_bytes);
-    if (std::optional<LogbookEntry> entry = open_envelope<LogbookEntry>(std::as_bytes(std::span(record)))) {
+    if (std::optional<LogbookEntry> entry = open_entry(std::as_bytes(std::span(record)))) {
       into.merge(std::move(*entry));
       is_any_sound = true;
     }

@@ -11,7 +11,9 @@ SOURCE = Path(__file__).parents[2]
 
 
 def test_the_version_is_the_changelogs_latest():
-    latest = re.search(r"^## (\S+)", (SOURCE / "CHANGELOG.md").read_text(), re.MULTILINE)[1]
+    latest = re.search(
+        r"^## (?:Unreleased \()?([^\s)]+)", (SOURCE / "CHANGELOG.md").read_text(), re.MULTILINE
+    )[1]
     said = subprocess.check_output([BINARY, "--version"], text=True)
     assert re.fullmatch(rf"pluck {re.escape(latest)} \(commit ([0-9a-f]{{8}}(-modified)?|unknown)\)\n", said)
 
