@@ -1,6 +1,7 @@
 #include "archiver/archive_run.h"
 
 #include "archive/archive_folder.h"
+#include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "core/wording.h"
 #include "export/last_look.h"
@@ -48,6 +49,7 @@ class RunArchiver {
     for (VolumeArchiver& volume : volumes_) {
       PLUCK_TRY(volume.check_two_copies());
     }
+    PLUCK_TRY(dumps_.check_two_copies());
     if (!config_.archive.is_on()) {  // There are no archivers to leave the rest to.
       PLUCK_TRY(check_can_archive_whole(state_, run_.number, false));
     }
@@ -88,6 +90,8 @@ class RunArchiver {
       }
     }
     if (plans->empty()) {
+      // The archivers would take the whole run for their first volume.
+      PLUCK_TRY(check_can_archive_whole(state_, run_.number, config_.archive.is_on()));
       PLUCK_TRY(RunWatch::open(client_, run_.number).map([this](RunWatch watch) {
         watch_.emplace(std::move(watch));
       }));
@@ -95,12 +99,6 @@ class RunArchiver {
       PLUCK_TRY(plan_volume(client_, watch_.value()).map([&](VolumePlan whole) {
         plans->emplace(1, std::move(whole));
       }));
-      Result<std::vector<VolumePlan>> dumps = plan_dump_volumes(client_, run_);
-      PLUCK_TRY(dumps);
-      for (VolumePlan& plan : *dumps) {
-        const uint32_t number = plan.manifest.name.number;
-        plans->emplace(number, std::move(plan));
-      }
     }
     const auto last = std::make_reverse_iterator(plans->lower_bound(first_dump_volume));
     const bool has_any = last != plans->rend();
@@ -131,17 +129,28 @@ class RunArchiver {
       if (Result<> whole = volume.complete(); all) {
         all = std::move(whole);
       }
-      add_to(report_, volume.report());
-      lost_packs_ += volume.lost_packs().size();
+      count(volume);
     }
-    (watch_ ? report_.losses.records : report_.absent_dumps)
+    const bool owes_dumps = watch_ || (has_unlisted_dumps(state_, run_.number) && !is_under_way());
+    if (Result<> whole = owes_dumps ? dumps_.complete(run_) : Result<>(); all) {
+      all = std::move(whole);
+    }
+    for (const auto& [id, volume] : dumps_.volumes()) {
+      count(volume);
+    }
+    (owes_dumps ? report_.losses.records : report_.absent_dumps)
         .add(is_under_way() ? RangeSet<uint64_t>() : dumps_in_no_volume());
     return all;
   }
 
+  void count(const VolumeArchiver& volume) {
+    add_to(report_, volume.report());
+    lost_packs_ += volume.lost_packs().size();
+  }
+
   RangeSet<uint64_t> dumps_in_no_volume() const {
     RangeSet<uint64_t> accepted;
-    RangeSet<uint64_t> held;
+    RangeSet<uint64_t> held = dumps_.accounted_for();
     for (const VolumeArchiver& volume : volumes_) {
       (is_dump_volume(volume.planned().name.number) ? held : accepted).add(volume.planned().dumps);
     }
@@ -221,6 +230,8 @@ class RunArchiver {
   RunInfo run_;
   std::optional<RunWatch> watch_;
   std::deque<VolumeArchiver> volumes_;
+  UnlistedDumps dumps_{config_, options_, client_, state_,
+                       [this](VolumeId id) { return watch_ || is_unlisted(state_, id); }};
   RangeSet<uint64_t> absent_;
   ArchiveReport report_;
   uint64_t lost_packs_ = 0;

@@ -4,7 +4,7 @@
 
 #include "archiver/attempt_folders.h"
 #include "archiver/blob_fetch.h"
-#include "archiver/volume_archiver.h"
+#include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "log/volumes.h"
 
@@ -13,6 +13,8 @@ namespace {
 
 /// It outlasts a takeover, and gives the cause before the task is taken for stalled.
 constexpr Duration cluster_patience = 5s;
+/// An earlier leader frees unlisted dumps with the first volume, and spares only that one's lost packs.
+constexpr FormatVersion version_naming_dumps = 5;
 
 bool has_several_storage_hosts(const Config& config, const LogState& state) {
   std::set<std::string_view> hosts;
@@ -93,24 +95,13 @@ class TaskDoer {
     VolumePair volume(options_.folders, share.attempt.name);
     volume.build_in(attempt_folders(options_.folders, share.attempt));
     VolumeWriter writer(volume.folders(), VolumeFileKind::packs);
-    BlobFetch fetch(std::bind_front(&VolumeWriter::add, &writer));
-    auto next = share.packs.begin();
-    const auto feed = [&] {
-      for (; next != share.packs.end() && fetch.has_room(); ++next) {
-        fetch.add(client_->blobs(), *next, {});
-      }
-      return Result<>();
-    };
-    Result<bool> fetched = false;
-    client_->work_until([&] {
-      fetched = fetch.advance(feed);
-      help_.steps = fetch.handed_over();
-      return fetched.value_or(true);
-    });
-    PLUCK_TRY(fetched);
+    const Result<std::vector<BlobRef>> lost =
+        fetch_packs(*client_, share.packs, std::bind_front(&VolumeWriter::add, &writer),
+                    [this](uint64_t done) { help_.steps = done; });
+    PLUCK_TRY(lost);
     PLUCK_TRY(
         writer.finish().map([this](std::vector<VolumeFile> files) { result_.files = std::move(files); }));
-    result_.lost = fetch.lost_packs();
+    result_.lost = *lost;
 
     HeldBlobs held;
     PLUCK_TRY(volume.check_share(result_.files, held,
@@ -138,13 +129,25 @@ class TaskDoer {
     PLUCK_TRY(plan);
     const OtherHosts hosts{job.attempt, std::bind_front(&TaskDoer::ask, this),
                            has_several_storage_hosts(config_, head->state), is_verified};
+    const bool owes_dumps = number_of(job.volume.id) == 1 && has_unlisted_dumps(head->state, run->number);
+    UnlistedDumps dumps(config_, options_, *client_, head->state,
+                        std::bind_front(is_unlisted, std::cref(head->state)), &hosts);
+    PLUCK_TRY(owes_dumps ? dumps.complete(*run) : Result<>());
     VolumeArchiver archiver(config_, options_, *client_, head->state, *run, std::move(*plan), &hosts);
     PLUCK_TRY(archiver.complete());
     PLUCK_TRY(archiver.check_two_copies());
-    PLUCK_TRY(note_verified(archiver, *run));
-    if (job.kind == ArchiveJob::Kind::whole_run) {
-      PLUCK_TRY(archive_dumps(archiver.planned().dumps, head->state, *run, hosts));
+    PLUCK_TRY(dumps.check_two_copies());
+    report(archiver, *run);
+    if (owes_dumps) {
+      // A dump is listed if it is saved after its run's first volume was opened.
+      const bool is_cut = job.kind == ArchiveJob::Kind::volume;
+      PLUCK_TRY(note_unlisted(dumps,
+                              is_cut ? archiver.saved_dumps() : archiver.planned().dumps - run->open_dumps,
+                              head->state, run->number));
     }
+    // The leader could only log its refusal, where an archiver's failure raises an alarm.
+    LogState noted = head->state;
+    PLUCK_TRY(note_verified(noted, job.volume.id, result_.verified));
     const bool changes_totals =
         is_dump_volume(number_of(job.volume.id)) ? !run->open : archiver.planned().is_last();
     if (is_verified || !changes_totals) {
@@ -155,26 +158,29 @@ class TaskDoer {
     });
   }
 
-  /// Those of a run that was never cut are freed with it, and the log could spare nothing that they lack.
-  Result<> archive_dumps(RangeSet<uint64_t> lacking, const LogState& state, const RunInfo& run,
-                         const OtherHosts& hosts) {
-    Result<std::vector<VolumePlan>> plans = plan_dump_volumes(*client_, run);
-    PLUCK_TRY(plans);
-    for (VolumePlan& plan : *plans) {
-      VolumeArchiver archiver(config_, options_, *client_, state, run, std::move(plan), &hosts);
-      PLUCK_TRY(archiver.complete());
-      PLUCK_TRY(archiver.check_two_copies());
-      lacking = lacking - archiver.planned().dumps;
-      if (!archiver.lost_packs().empty()) {
-        lacking.add(archiver.planned().dumps);
+  /// `owed` has the trigger of each unlisted dump, unless a page of the first volume is lost.
+  Result<> note_unlisted(const UnlistedDumps& dumps, const RangeSet<uint64_t>& owed, const LogState& state,
+                         RunNumber run) {
+    VerifiedVolume& verified = result_.verified;
+    if (!verified.lost_pages.empty()) {
+      return {};
+    }
+    if (const auto lacking = owed - dumps.accounted_for();
+        !lacking.empty() && !state.released.contains(run)) {
+      return failure(
+          "the cluster has lost the record of the dump with the trigger {}. Bring the disk back; if none "
+          "will "
+          "come, give `pluck archive --run {} --accept-losses`",
+          lacking.ranges.front().begin, run);
+    }
+    std::vector<VerifiedDumps> named;
+    for (const auto& [id, volume] : dumps.volumes()) {
+      named.push_back({id, volume.report().records, packs_to_spare(volume.lost_packs())});
+      if (state.version < version_naming_dumps) {
+        verified.lost_packs.add(named.back().lost_packs);
       }
     }
-    if (!lacking.empty() && !state.released.contains(run.number)) {
-      return failure(
-          "the cluster has lost some of the dump with the trigger {}. Bring the disk back; if none will "
-          "come, give `pluck archive --run {} --accept-losses`",
-          lacking.ranges.front().begin, run.number);
-    }
+    verified.unlisted = std::move(named);
     return {};
   }
 
@@ -201,7 +207,7 @@ class TaskDoer {
     return std::move(plans->begin()->second);
   }
 
-  Result<> note_verified(const VolumeArchiver& archiver, const RunInfo& run) {
+  void report(const VolumeArchiver& archiver, const RunInfo& run) {
     const VolumeManifest& volume = archiver.planned();
     const ArchiveReport& report = archiver.report();
     const bool is_of_dumps = is_dump_volume(volume.name.number);
@@ -213,19 +219,11 @@ class TaskDoer {
         .triggers = volume.triggers,
         .records = report.records,
         .has_samples = report.has_samples,
-        .lacks_records = !report.losses.records.empty() || (is_of_dumps && !report.losses.pages.empty()),
+        .lacks_records = !report.losses.records.empty() || !report.losses.pages.empty(),
         .lost_pages = report.losses.pages,
+        .lost_packs = packs_to_spare(archiver.lost_packs()),
         .log = {archiver.verified_pages()},
         .dumps = is_of_dumps ? 0 : length_of(volume.dumps)};
-    for (const BlobRef& pack : archiver.lost_packs()) {
-      if (DumpSeries::is_manifest(pack.id)) {  // Nobody knows what it names.
-        const DumpSeries series = DumpSeries::of(pack.id).value();
-        result_.verified.lost_packs.add(series.manifests());
-        result_.verified.lost_packs.add(series.packs());
-      }
-      add_lost(result_.verified.lost_packs, pack.id);
-    }
-    return {};
   }
 
   const Config& config_;

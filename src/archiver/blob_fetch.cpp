@@ -40,4 +40,23 @@ Result<> BlobFetch::hand_over(const Wanted& wanted) {
   return take_(wanted.ref, wanted.page, bytes->view());
 }
 
+Result<std::vector<BlobRef>> fetch_packs(Client& client, std::span<const BlobRef> packs, BlobFetch::Take take,
+                                         const std::function<void(uint64_t done)>& on_progress) {
+  BlobFetch fetch(std::move(take));
+  auto next = packs.begin();
+  const auto feed = [&] {
+    for (; next != packs.end() && fetch.has_room(); ++next) {
+      fetch.add(client.blobs(), *next, {});
+    }
+    return Result<>();
+  };
+  Result<bool> fetched = false;
+  client.work_until([&] {
+    fetched = fetch.advance(feed);
+    on_progress(fetch.handed_over());
+    return fetched.value_or(true);
+  });
+  return fetched.map([&](bool /*is_done*/) { return fetch.lost_packs(); });
+}
+
 }  // namespace pluck

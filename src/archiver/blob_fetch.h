@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "blob/blob_source.h"
+#include "client/client.h"
 #include "core/lifetime.h"
 
 namespace pluck {
@@ -48,5 +49,10 @@ class BlobFetch {
   std::vector<BlobRef> lost_packs_;
   Lifetime lifetime_;
 };
+
+/// Hands over those that can be had, and gives the ones that are lost.
+Result<std::vector<BlobRef>> fetch_packs(
+    Client& client, std::span<const BlobRef> packs, BlobFetch::Take take,
+    const std::function<void(uint64_t done)>& on_progress = [](uint64_t /*done*/) {});
 
 }  // namespace pluck

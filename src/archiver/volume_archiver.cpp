@@ -6,6 +6,7 @@
 
 #include "archive/archive_folder.h"
 #include "archiver/attempt_folders.h"
+#include "archiver/blob_fetch.h"
 #include "log/archive_places.h"
 #include "tables/index_file.h"
 
@@ -272,6 +273,7 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
   manifest.files = std::move(files);
   PLUCK_TRY(attempt == nullptr ? volume.make_folders() : Result<>());
   PLUCK_TRY(index(volume.folders(), *walked, manifest));
+  PLUCK_TRY(check_still_lost());
   report_.losses = manifest.losses;
   volume.set_manifest(manifest);
   return true;
@@ -327,6 +329,7 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
   manifest.incomplete = walked.incomplete;
   manifest.windows = walked.windows;
   plan_.manifest.dumps.add(walked.dumps);
+  saved_dumps_.add(walked.saved_dumps);
   manifest.dumps = plan_.manifest.dumps;
   manifest.triggers = {plan_.triggers.begin,
                        std::max({plan_.triggers.begin, manifest.triggers.end,
@@ -367,6 +370,14 @@ Result<> VolumeArchiver::index(const Folders& folders, const WalkedVolume& walke
   manifest.losses.add(*losses);
   manifest.files.push_back(*file);
   return {};
+}
+
+/// The index has read the records anew, so the manifest would not list the lack of a pack that is back.
+Result<> VolumeArchiver::check_still_lost() {
+  const auto refuse = [](const BlobRef& /*pack*/, PageNumber /*page*/, ByteView /*bytes*/) -> Result<> {
+    return failure("lost data came back while the volume was written; repeat this");
+  };
+  return fetch_packs(client_, lost_packs_, refuse).map([](const std::vector<BlobRef>& /*lost*/) {});
 }
 
 tl::unexpected<Error> archived_elsewhere(const LogState& state, RunNumber run) {

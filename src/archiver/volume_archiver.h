@@ -72,6 +72,8 @@ class VolumeArchiver {
   /// Without its files and counts.
   const VolumeManifest& planned() const { return plan_.manifest; }
   const std::vector<BlobRef>& lost_packs() const { return lost_packs_; }
+  /// As in WalkedVolume.
+  const RangeSet<uint64_t>& saved_dumps() const { return saved_dumps_; }
   /// As in ArchivedLog::pages, as far as the log has not been told so.
   const RangeSet<PageNumber>& verified_pages() const { return verified_pages_; }
 
@@ -88,6 +90,7 @@ class VolumeArchiver {
   Result<> report_as_it_is();
   Result<> note(const WalkedVolume& walked, VolumeManifest& manifest);
   Result<> index(const Folders& folders, const WalkedVolume& walked, VolumeManifest& manifest);
+  Result<> check_still_lost();
   bool is_of_dumps() const { return is_dump_volume(plan_.manifest.name.number); }
   VolumeId id() const { return volume_id(run_.number, plan_.manifest.name.number); }
 
@@ -105,6 +108,7 @@ class VolumeArchiver {
   std::deque<VolumePair> unchecked_;    ///< Those that check_two_copies() is for.
   HeldBlobs held_;
   std::vector<BlobRef> lost_packs_;
+  RangeSet<uint64_t> saved_dumps_;
   RangeSet<PageNumber> verified_pages_;
 };
 

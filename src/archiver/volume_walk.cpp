@@ -1,17 +1,18 @@
 #include "archiver/volume_walk.h"
 
 #include "archiver/blob_fetch.h"
+#include "log/volumes.h"
 #include "records/dump_blobs.h"
 #include "storage/blob_set.h"
 
 namespace pluck {
 namespace {
 
-class VolumeWalk {
+class Walk final : public VolumeWalk {
  public:
-  VolumeWalk(Client& client, const RunInfo& run, const VolumeExtent& extent, BlobTaker& taker)
-      : pages_(client.blobs_of(run)),
-        packs_(client.blobs()),
+  Walk(BlobSource& pages, BlobSource& packs, const RunInfo& run, const VolumeExtent& extent, BlobTaker& taker)
+      : pages_(pages),
+        packs_(packs),
         run_(run),
         extent_(extent),
         taker_(taker),
@@ -22,15 +23,18 @@ class VolumeWalk {
             [this](const Hole& hole) { walked_.lost_pages.add(hole.contents.pages & extent_.pages); }),
         fetch_(std::bind_front(&BlobTaker::take, &taker)) {}
 
-  /// Says whether it has finished.
-  Result<bool> advance() {
+  Result<bool> advance() override {
     const Result<bool> fetched = fetch_.advance([this]() -> Result<> {
       for (std::optional<Page> page; fetch_.has_room() && (page = scan_.next());) {
         PLUCK_TRY(page->body().and_then([&](PageBody body) { return note(*page, std::move(body)); }));
       }
       for (std::optional<BlobRef> blob; fetch_.has_room() && (blob = dump_blobs_.next());) {
         taker_.expect(dump_blobs_.stored_bytes());
-        PLUCK_TRY(note_pack(*blob));
+        if (dump_blobs_.was_lost(blob->id)) {
+          walked_.lost_packs.push_back(*blob);
+        } else {
+          PLUCK_TRY(note_pack(*blob));
+        }
         taker_.on_progress(records_);
       }
       const std::optional<Error>& error = dump_blobs_.error();
@@ -43,14 +47,14 @@ class VolumeWalk {
     return scan_.finished() && dump_blobs_.idle() && *fetched;
   }
 
-  WalkedVolume walked() && {
+  WalkedVolume walked() && override {
     RunHistory history(run_.number, opened_at_, run_.settings.detector);
     if (cut_at_) {
       history.add({run_.number, *cut_at_, PhaseChanged{RunPhase::stopping}});
     }
     std::ranges::for_each(events_, [&](const RunEvent& event) { history.add(event); });
     walked_.livetime = history.livetime(opened_at_);
-    walked_.lost_packs = fetch_.lost_packs();
+    std::ranges::copy(fetch_.lost_packs(), std::back_inserter(walked_.lost_packs));
     return std::move(walked_);
   }
 
@@ -67,8 +71,13 @@ class VolumeWalk {
       body.accepted.clear();
     }
     for (const RunEvent& event : body.events) {
-      if (const auto* dump = std::get_if<DumpSaved>(&event.what);
-          dump != nullptr && volume_id(run_of(dump->accepted.trigger), dump->volume) == extent_.id) {
+      const auto* dump = std::get_if<DumpSaved>(&event.what);
+      if (dump != nullptr && !is_of_dumps() && is_own(dump->accepted.trigger)) {
+        const uint64_t number = number_of(dump->accepted.trigger);
+        walked_.saved_dumps.add({number, number + 1});
+        walked_.dumps.add({number, number + 1});  // The page that accepted it may be lost.
+      }
+      if (dump != nullptr && volume_id(run_of(dump->accepted.trigger), dump->volume) == extent_.id) {
         body.accepted.push_back(dump->accepted);
         dump_blobs_.add(extent_.with_packs ? dump->manifests : std::span<const ManifestRef>());
       }
@@ -162,12 +171,30 @@ class VolumeWalk {
 
 }  // namespace
 
+std::unique_ptr<VolumeWalk> VolumeWalk::create(BlobSource& pages, BlobSource& packs, const RunInfo& run,
+                                               const VolumeExtent& extent, BlobTaker& taker) {
+  return std::make_unique<Walk>(pages, packs, run, extent, taker);
+}
+
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker) {
-  VolumeWalk walk(client, run, extent, taker);
+  const auto walk = VolumeWalk::create(client.blobs_of(run), client.blobs(), run, extent, taker);
   Result<bool> finished = false;
-  client.work_until([&] { return (finished = walk.advance()).value_or(true); });
-  return finished.map([&](bool /*is_finished*/) { return std::move(walk).walked(); });
+  client.work_until([&] { return (finished = walk->advance()).value_or(true); });
+  return finished.map([&](bool /*is_finished*/) { return std::move(*walk).walked(); });
+}
+
+RangeSet<BlobId> packs_to_spare(std::span<const BlobRef> lost_packs) {
+  RangeSet<BlobId> spared;
+  for (const BlobRef& pack : lost_packs) {
+    if (DumpSeries::is_manifest(pack.id)) {  // Nobody knows what it names.
+      const DumpSeries series = DumpSeries::of(pack.id).value();
+      spared.add(series.manifests());
+      spared.add(series.packs());
+    }
+    add_lost(spared, pack.id);
+  }
+  return spared;
 }
 
 }  // namespace pluck

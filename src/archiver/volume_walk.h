@@ -27,12 +27,13 @@ class BlobTaker {
 struct WalkedVolume {
   RangeSet<uint64_t> accepted;
   RangeSet<uint64_t> saved;
-  RangeSet<uint64_t> dumps;  ///< As in VolumeManifest.
+  RangeSet<uint64_t> dumps;        ///< As in VolumeManifest.
+  RangeSet<uint64_t> saved_dumps;  ///< Those of them that these pages save.
   uint64_t incomplete = 0;
   TimeRange windows;
   RangeSet<PageNumber> lost_pages;
   std::optional<PageNumber> next_run_from;  ///< The first page that a later run needs.
-  std::vector<BlobRef> lost_packs;
+  std::vector<BlobRef> lost_packs;          ///< A manifest among them stands for all that it may name.
   Livetime livetime;  ///< Of a volume that was cut from its run: from its own opening to that of the next.
 };
 
@@ -45,7 +46,26 @@ struct VolumeExtent {
 
 /// Reads the pages, and gives the taker those that it lacks, and likewise the packs of the triggers' records,
 /// in the order of the log. A dump's manifests count as packs.
+///
+/// Blobs may vanish and return meanwhile. Whatever the records need, the taker has in the end, or else it is
+/// among the lost, or is named by a page or a manifest that is.
+class VolumeWalk {
+ public:
+  /// It reads manifests from `pages` too. All that it refers to must outlive it.
+  static std::unique_ptr<VolumeWalk> create(BlobSource& pages, BlobSource& packs, const RunInfo& run,
+                                            const VolumeExtent& extent, BlobTaker& taker);
+  virtual ~VolumeWalk() = default;
+
+  /// Call it after each event. It says whether it has finished.
+  virtual Result<bool> advance() = 0;
+  virtual WalkedVolume walked() && = 0;
+};
+
+/// The same, as a blocking call.
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker);
+
+/// Has all that the storage nodes must keep, should they get it, of a volume that lacks these.
+RangeSet<BlobId> packs_to_spare(std::span<const BlobRef> lost_packs);
 
 }  // namespace pluck

@@ -36,6 +36,13 @@ struct ArchiveOrders {
   std::vector<ArchiveJob> jobs;        ///< One that is left out is to be dropped.
 };
 
+/// A volume of dumps that the log does not list, and that both folders have.
+struct VerifiedDumps {
+  VolumeId volume;
+  uint64_t records = 0;
+  RangeSet<BlobId> lost_packs;
+};
+
 /// What both folders are known to have of a volume, with its supplements.
 struct VerifiedVolume {
   std::vector<ArchiveFolder> folders;  ///< As in the orders.
@@ -51,6 +58,10 @@ struct VerifiedVolume {
   RangeSet<BlobId> lost_packs;  ///< Perhaps wider than the truth. See log/volumes.h.
   ArchivedLog log;
   uint64_t dumps = 0;  ///< How many of `triggers` have their records in volumes of dumps instead.
+
+  Since<5> version_5;
+  /// For the first volume of a run that has_unlisted_dumps(). It is set only if these are known to be all.
+  std::optional<std::vector<VerifiedDumps>> unlisted;
 };
 
 struct ArchiveOutcome {

@@ -317,8 +317,8 @@ struct OpenDump {
 struct DumpLog {
   std::vector<OpenDump> open;  ///< Ascending. They count in neither `unsaved_from` nor `ungated`.
   uint32_t volumes = 0;        ///< How many all dumps so far have made.
-  /// The unarchived runs that saved a dump while they were not cut into volumes, and perhaps others between
-  /// them. They stay uncut.
+  /// The runs that saved a dump while they were not cut into volumes, until that is archived, and perhaps
+  /// others between them.
   RangeSet<RunNumber> uncut_runs;
 };
 

@@ -86,8 +86,8 @@ struct VolumeLog {
   /// As `waiting`, for the dumps of runs that are cut. Each begins with the page of its first record.
   std::vector<LoggedVolume> dumps;
 
-  /// The archived volumes that lack something which may yet come back. The first of a run that was archived
-  /// whole stands for its dumps too.
+  /// The archived volumes that lack something which may yet come back. Where version 4 has called all of a
+  /// run's dumps archived unseen, its first volume stands for them.
   RangeSet<VolumeId> lacking() const {
     RangeSet<VolumeId> volumes = archived - (freeable.volumes - freeable.lossy);
     std::erase_if(volumes.ranges,

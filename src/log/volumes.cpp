@@ -46,6 +46,12 @@ RangeSet<VolumeId> unarchived_dumps(const LogState& state) {
   return volumes;
 }
 
+/// Version 4 called all dumps of an uncut run archived along with it, even those that a lost page had hidden.
+bool has_dumps_archived_unseen(const VolumeLog& volumes, RunNumber run) {
+  const VolumeId unused = dump_volumes_of(run).begin;
+  return volumes.archived.contains(unused) && !volumes.freeable.has_all_of(unused);
+}
+
 bool are_the_same(std::span<const ArchiveFolder> some, std::span<const ArchiveFolder> others) {
   return some.size() == 2 && some[0].id != some[1].id &&
          std::ranges::is_permutation(some, others, {}, &ArchiveFolder::id, &ArchiveFolder::id);
@@ -106,28 +112,6 @@ void unlist(VolumeLog& volumes, Range<VolumeId> ids) {
   std::erase_if(volumes.dumps, is_meant);
 }
 
-void take_off_the_list(LogState& state, VolumeId id, uint64_t records) {
-  VolumeLog& volumes = state.volumes;
-  const RunNumber run = run_of(id);
-  const LoggedVolume* logged = find_volume(state, id);
-  // No record names a pack with one of the numbers beside it. A deposed leader may have had some stored.
-  const Range<VolumeId> with_unused{number_of(id) == 1 ? volumes_of(run).begin : id,
-                                    logged == nullptr || logged->is_last ? volumes_of(run).end : id + 1};
-  const RangeSet<VolumeId> others =
-      RangeSet<VolumeId>{{with_unused}} - unarchived_dumps(state) - volumes.archived;
-  volumes.archived.add(others);
-  volumes.archived.add(only(id));
-  volumes.freeable.volumes.add(others);
-  volumes.freeable.volumes.remove(only(id));
-  if (logged == nullptr && state.dumps.uncut_runs.contains(run)) {
-    volumes.freeable.volumes.remove(dump_volumes_of(run));
-    state.dumps.uncut_runs.remove({run, run + 1});
-  }
-  volumes.records += run == state.run ? records : 0;
-  unlist(volumes, only(id));
-  note_volume_in(state, run, volumes.folders);
-}
-
 void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {
   packs.volumes.add(volumes);
   packs.lossy.remove(volumes);
@@ -136,13 +120,50 @@ void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {
   }
 }
 
+/// No record names a pack with one of these numbers. A deposed leader may have had some stored.
+void free_unused(VolumeLog& volumes, const RangeSet<VolumeId>& numbers) {
+  for (const Range<VolumeId> range : numbers.ranges) {
+    volumes.archived.add(range);
+    spare_nothing_of(volumes.freeable, range);
+  }
+}
+
+/// Which those are is known only once the run's last volume is archived, and each of its dumps is named.
+void free_unused_dump_numbers(LogState& state, RunNumber run) {
+  if (has_unlisted_dumps(state, run)) {
+    return;
+  }
+  state.dumps.uncut_runs.remove({run, run + 1});
+  if (const Range<VolumeId> all = dump_volumes_of(run); state.volumes.archived.contains(all.begin - 1)) {
+    free_unused(state.volumes, RangeSet<VolumeId>{{all}} - unarchived_dumps(state) - state.volumes.archived);
+  }
+}
+
+void take_off_the_list(LogState& state, VolumeId id, uint64_t records) {
+  VolumeLog& volumes = state.volumes;
+  const RunNumber run = run_of(id);
+  if (!is_dump_volume(number_of(id))) {
+    const LoggedVolume* logged = find_volume(state, id);
+    RangeSet<VolumeId> beside{{{number_of(id) == 1 ? volumes_of(run).begin : id,
+                                logged == nullptr || logged->is_last ? dump_volumes_of(run).begin : id + 1}}};
+    beside.remove(only(id));
+    free_unused(volumes, beside);
+  }
+  volumes.archived.add(only(id));
+  volumes.records += run == state.run ? records : 0;
+  unlist(volumes, only(id));
+  note_volume_in(state, run, volumes.folders);
+}
+
 /// A report may be older than the last one, so it never takes back what that allowed.
-void allow_freeing(FreedPacks& packs, Range<VolumeId> ids, const RangeSet<BlobId>& lost) {
+void allow_freeing(VolumeLog& volumes, VolumeId id, const RangeSet<BlobId>& lost) {
+  PLUCK_CHECK(volumes.archived.contains(id));
+  FreedPacks& packs = volumes.freeable;
   if (lost.empty()) {
-    spare_nothing_of(packs, ids);
-  } else if (!packs.volumes.contains(ids.begin)) {
-    packs.volumes.add(ids);
-    packs.lossy.add(ids);
+    spare_nothing_of(packs, only(id));
+  } else if (!packs.volumes.contains(id)) {
+    packs.volumes.add(only(id));
+    packs.lossy.add(only(id));
     for (const Range<BlobId> range : lost.ranges) {
       widen(packs.lost, range);
     }
@@ -203,7 +224,23 @@ RangeSet<RunNumber> uncut_runs(const LogState& state) {
   for (const Range<VolumeId> dumps : unarchived_dumps(state).ranges) {
     runs.remove({run_of(dumps.begin), run_of(dumps.begin) + 1});
   }
-  return runs - state.skipped - state.draining - whole_runs_in(state.volumes.archived);
+  for (const Range<VolumeId> archived : state.volumes.archived.ranges) {
+    runs.remove({run_of(archived.begin), run_of(archived.end - 1) + 1});
+  }
+  return runs - state.skipped - state.draining;
+}
+
+bool has_unlisted_dumps(const LogState& state, RunNumber run) {
+  return (state.dumps.uncut_runs.contains(run) || has_dumps_archived_unseen(state.volumes, run)) &&
+         !state.volumes.freeable.volumes.contains(volume_id(run, 1));
+}
+
+bool is_unlisted(const LogState& state, VolumeId dumps) {
+  const RunNumber run = run_of(dumps);
+  return has_unlisted_dumps(state, run) && number_of(dumps) > first_dump_volume &&
+         number_of(dumps) - first_dump_volume <= state.dumps.volumes &&
+         !unarchived_dumps(state).contains(dumps) &&
+         (!state.volumes.archived.contains(dumps) || has_dumps_archived_unseen(state.volumes, run));
 }
 
 std::optional<PageNumber> first_unarchived_page(const LogState& state) {
@@ -227,9 +264,15 @@ const LoggedVolume* open_volume(const LogState& state) {
   return waiting.empty() || waiting.back().is_cut() ? nullptr : &waiting.back();
 }
 
+bool can_open_first_volume(const LogState& state) {
+  // An open dump may share its volume with an unlisted one, and no volume is listed in part.
+  return is_open(state.phase) && open_volume(state) == nullptr &&
+         state.volumes.waiting.size() < max_logged_volumes &&
+         !(has_unlisted_dumps(state, state.run) && has_open_dump(state, state.run));
+}
+
 void open_first_volume(LogState& state, DetectorTime now) {
-  PLUCK_CHECK(is_open(state.phase) && open_volume(state) == nullptr &&
-              !has_waiting_volumes(state, state.run));
+  PLUCK_CHECK(can_open_first_volume(state) && !has_waiting_volumes(state, state.run));
   state.volumes.waiting.push_back({.id = volume_id(state.run, 1),
                                    .first_page = state.run_page,
                                    .triggers = {1, beyond_all_triggers},
@@ -265,19 +308,31 @@ void count_volume_bytes(LogState& state, uint64_t bytes) {
 
 Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verified) {
   PLUCK_TRY(check(state, id, verified));
-  if (!state.volumes.archived.contains(id)) {
-    take_off_the_list(state, id, verified.has_samples ? verified.records : 0);
+  const RunNumber run = run_of(id);
+  const bool is_released = state.released.contains(run);
+  if (has_dumps_archived_unseen(state.volumes, run)) {
+    state.volumes.archived.remove(dump_volumes_of(run));
+    state.dumps.uncut_runs.add({run, run + 1});
   }
-  if (state.released.contains(run_of(id))) {
-    spare_nothing_of(state.volumes.freeable, only(id));
-  } else if (verified.lost_pages.empty()) {
-    allow_freeing(state.volumes.freeable, only(id), verified.lost_packs);
-    // No dump has the first number, so that is left over only if the run was archived whole, with its dumps.
-    if (const Range<VolumeId> dumps = dump_volumes_of(run_of(id));
-        state.volumes.archived.contains(dumps.begin) && !state.volumes.freeable.has_all_of(dumps.begin)) {
-      allow_freeing(state.volumes.freeable, dumps, verified.lost_packs);
+  const bool owes_dumps = number_of(id) == 1 && has_unlisted_dumps(state, run);
+  const bool knows_all = verified.lost_pages.empty() && (!owes_dumps || verified.unlisted);
+  const auto note = [&](VolumeId volume, uint64_t records, const RangeSet<BlobId>& lost) {
+    if (!state.volumes.archived.contains(volume)) {
+      take_off_the_list(state, volume, verified.has_samples ? records : 0);
+    }
+    if (is_released || knows_all) {
+      allow_freeing(state.volumes, volume, is_released ? RangeSet<BlobId>() : lost);
+    }
+  };
+  if (owes_dumps && knows_all) {
+    for (const VerifiedDumps& dumps : verified.unlisted.value()) {
+      if (run_of(dumps.volume) == run && is_unlisted(state, dumps.volume)) {
+        note(dumps.volume, dumps.records, dumps.lost_packs);
+      }
     }
   }
+  note(id, verified.records, verified.lost_packs);
+  free_unused_dump_numbers(state, run);
   return {};
 }
 
@@ -303,13 +358,13 @@ void note_released(LogState& state, RunNumber run, bool is_archived) {
   VolumeLog& volumes = state.volumes;
   if (is_archived) {
     unlist(volumes, volumes_of(run));
-    state.dumps.uncut_runs.remove({run, run + 1});
     volumes.archived.add(volumes_of(run));
   }
   for (const Range<VolumeId> range : (volumes.archived & RangeSet<VolumeId>{{volumes_of(run)}}).ranges) {
     spare_nothing_of(volumes.freeable, range);
     spare_nothing_of(volumes.freed, range);
   }
+  free_unused_dump_numbers(state, run);
 }
 
 }  // namespace pluck

@@ -26,12 +26,18 @@ RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes);
 bool is_wholly_archived(const LogState& state, RunNumber run);
 /// The stopped runs that were never cut, and are not archived.
 RangeSet<RunNumber> uncut_runs(const LogState& state);
+/// Whether the run may have dumps that were saved before it was cut, and that no report has named yet. They
+/// are archived along with its first volume.
+bool has_unlisted_dumps(const LogState& state, RunNumber run);
+/// Whether the volume of a saved dump is one of those.
+bool is_unlisted(const LogState& state, VolumeId dumps);
 /// The lowest page that a waiting volume has. One that accepts a dump counts until that is written, since a
 /// new leader doubts all times of a freed page's windows.
 std::optional<PageNumber> first_unarchived_page(const LogState& state);
 
 /// Null if no volume takes triggers.
 const LoggedVolume* open_volume(const LogState& state);
+bool can_open_first_volume(const LogState& state);
 /// Lists the first volume of the latest run, with all that the run has so far.
 void open_first_volume(LogState& state, DetectorTime now);
 /// Later triggers belong to a new volume, which begins in `page`.
@@ -43,6 +49,7 @@ void count_volume_bytes(LogState& state, uint64_t bytes);
 
 /// Compares what an archiver has verified with the log's own word on the volume, and notes it as archived
 /// only if they agree (S9). For a volume that is archived already it notes what is no longer lost.
+/// It lets no volume be freed that the report does not name.
 Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verified);
 /// Orders these packs to be deleted. A run that has none left counts as released to the archive.
 void order_freed(LogState& state, FreedPacks packs);

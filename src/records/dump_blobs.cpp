@@ -34,8 +34,12 @@ std::optional<BlobRef> DumpBlobs::next() {
 void DumpBlobs::take(const Reading& read) {
   named_.push_back(read.entry->blob);
   const Result<DumpManifest>& manifest = read.entry->outcome.value();
+  if (is_lost(manifest)) {
+    lost_.insert(read.entry->blob.id);
+    return;
+  }
   if (!manifest) {
-    error_ = error_ || is_lost(manifest) ? error_ : manifest.error();
+    error_ = error_.value_or(manifest.error());
     return;
   }
   if (read.is_head && !followed_.insert(read.entry->blob.checksum).second) {

@@ -19,6 +19,9 @@ class DumpBlobs {
   /// Call it again after each event, until idle(). A manifest that cannot be read is named too.
   std::optional<BlobRef> next();
   bool idle() const { return unread_.empty() && reading_.empty() && named_.empty(); }
+  /// Whether this manifest, which next() has named, was lost when it was read. What it leads to is then left
+  /// out, even if it has come back since.
+  bool was_lost(const BlobId& blob) const { return lost_.contains(blob); }
   /// The first manifest that could not be read, and is not lost.
   const std::optional<Error>& error() const { return error_; }
   /// Of one copy of all that the heads so far lead to.
@@ -34,6 +37,7 @@ class DumpBlobs {
 
   ManifestCache manifests_;
   std::set<BlobId> heads_;
+  std::set<BlobId> lost_;
   std::set<Checksum> followed_;  ///< Of the heads that were read. A twin has the same.
   /// By their first samples. A head has none.
   std::multimap<std::optional<SampleIndex>, BlobRef> unread_;

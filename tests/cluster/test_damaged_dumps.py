@@ -39,7 +39,7 @@ def test_a_lost_head_costs_no_sample_even_when_the_loss_is_accepted(running, arc
     head.destroy()
     away.rename(pair[1])
     cluster.up()
-    wait_for_alarm(cluster, "archived without some lost data" if is_cut else "lost some of the dump")
+    wait_for_alarm(cluster, "archived without some lost data")
     assert cluster.objects("get", "--run", 1, 1) == [record]
     cluster.pluck("archive", "--accept-losses", *pair)
     wait_until_archived(cluster)

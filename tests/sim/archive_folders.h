@@ -34,6 +34,8 @@ struct ArchiveFolders {
   std::map<std::string, std::vector<Blob>> shares;  ///< By file name. They count for nothing yet.
   /// While it is set, archivers take the volume of another history for the one that they were to write.
   bool has_namesakes = false;
+  /// While it is set, any read of an archiver's walk may find its blob lost, and the next find it again.
+  bool blobs_flicker = false;
   bool is_hidden_from_leaders = false;
 
   bool is_any(Folder::Health health) const { return both[0].health == health || both[1].health == health; }

@@ -2,17 +2,43 @@
 
 #include <ranges>
 
+#include "archiver/volume_walk.h"
 #include "log/dumps.h"
 #include "log/log_scan.h"
 #include "log/volumes.h"
-#include "sim/manifest_trail.h"
 
 namespace pluck::sim {
 namespace {
 
 using Kind = ArchiveJob::Kind;
 
-class FillTask final : public FolderTask {
+class FlickeringBlobs final : public BlobSource {
+ public:
+  explicit FlickeringBlobs(const Workshop& shop) : shop_(shop), spares_pages_(shop.world.random() % 4 > 0) {}
+
+  void get(const BlobRef& ref, Read read, GetCallback done) override {
+    // A lost page keeps all of its volume, so that nothing else would be put to the test.
+    const bool is_away = shop_.folders.blobs_flicker && (!spares_pages_ || DumpSeries::of(ref.id)) &&
+                         shop_.world.random() % 4 == 0;
+    shop_.blobs.get(ref, std::move(read), [is_away, done = std::move(done)](Result<Bytes> bytes) {
+      done(is_away ? loss("its disks are out") : std::move(bytes));
+    });
+  }
+  void find_page(const PageSearch& search, FindCallback done) override {
+    shop_.blobs.find_page(search, std::move(done));
+  }
+  void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) override {
+    shop_.blobs.check_copies(ref, patience, std::move(done));
+  }
+
+ private:
+  const Workshop& shop_;
+  bool spares_pages_;
+};
+
+/// It finds a volume's bounds by itself. The product's walk then says what is to be written, and what is
+/// lost.
+class FillTask final : public FolderTask, private BlobTaker {
  public:
   FillTask(const Workshop& shop, const ArchiveJob& job, std::vector<ArchiveFolder> marks)
       : FolderTask(shop), job_(job), run_(run_of(job.volume.id)), marks_(std::move(marks)) {
@@ -25,7 +51,7 @@ class FillTask final : public FolderTask {
   enum class Stage : uint8_t {
     planning,
     reading_pages,
-    reading_manifests,
+    walking,
     writing_packs,
     seeing,
     first_folder,
@@ -49,8 +75,8 @@ class FillTask final : public FolderTask {
         return plan();
       case Stage::reading_pages:
         return read_pages();
-      case Stage::reading_manifests:
-        return read_manifests();
+      case Stage::walking:
+        return walk();
       case Stage::writing_packs:
         return answer_ ? std::optional(take_packs()) : std::nullopt;
       case Stage::seeing:
@@ -105,7 +131,7 @@ class FillTask final : public FolderTask {
       return TaskResult{.error = scan_->error()->message};
     }
     if (page) {
-      take(*page);
+      find_bounds(*page);
       const LogState& state = page->header.state;
       const std::optional<VolumeEnd>& end = job_.volume.end;
       if (end ? page->header.number < end->position.place.page
@@ -120,39 +146,52 @@ class FillTask final : public FolderTask {
       stage_ = Stage::second_folder;
       return TaskProgress{};
     }
-    stage_ = Stage::reading_manifests;
-    return read_manifests();
+    info_ = {.number = run_, .head = head_->page};
+    extents_[job_.volume.id] = {job_.volume.id, manifest_.pages, manifest_.triggers, manifest_.has_samples};
+    stage_ = Stage::walking;
+    return walk();
   }
 
-  std::optional<TaskNews> read_manifests() {
-    if (is_reading_) {
-      return std::nullopt;
-    }
-    if (const std::optional<BlobRef> next = trail_.next()) {
-      is_reading_ = true;
-      shop().blobs.get(*next, lifetime_.guard([this](Result<Bytes> bytes) {
-        is_reading_ = false;
-        if (bytes || bytes.error().kind == Error::Kind::lost) {
-          trail_.take(bytes ? &*bytes : nullptr);
-        }
-      }));
-      return std::nullopt;
-    }
-    for (const PackRef& pack : trail_.packs()) {
-      packs_[pack.blob.id] = pack.blob;
+  bool has(const BlobId& /*id*/) const override { return false; }
+  Result<bool> passes_on(const BlobRef& pack) override {
+    packs_[pack.id] = {pack, extents_.begin()->first};
+    return true;
+  }
+  void expect(uint64_t /*bytes*/) override {}
+  Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) override {
+    const Bytes own = Bytes::copy_of(bytes);
+    const Epoch epoch = parse_page(blob, own).value().header.epoch;
+    blobs_.push_back({{blob, {.kind = BlobKind::page, .epoch = epoch, .page = page}}, own});
+    return {};
+  }
+  void on_progress(uint64_t /*records*/) override { has_moved_ = true; }
+
+  std::optional<TaskNews> walk() {
+    for (; !extents_.empty(); extents_.erase(extents_.begin())) {
+      const auto& [id, extent] = *extents_.begin();
+      if (!walk_) {
+        walk_ = VolumeWalk::create(source_, source_, info_, extent, *this);
+      }
+      const Result<bool> is_done = walk_->advance();
+      if (!is_done) {
+        return TaskResult{.error = is_done.error().message};
+      }
+      if (!*is_done) {
+        return std::exchange(has_moved_, false) ? std::optional<TaskNews>(TaskProgress{}) : std::nullopt;
+      }
+      walked_[id] = std::move(*std::exchange(walk_, nullptr)).walked();
     }
     stage_ = Stage::writing_packs;
     WriteShare all{{name(), job_.attempt}};
-    std::ranges::copy(packs_ | std::views::values, std::back_inserter(all.packs));
+    std::ranges::copy(packs_ | std::views::values | std::views::keys, std::back_inserter(all.packs));
     return all;
   }
 
-  void take(const Page& page) {
+  void find_bounds(const Page& page) {
     const PageHeader& header = page.header;
     const LogState& state = header.state;
     if (state.run < run_ && (state.phase != RunPhase::stopped || !state.draining.empty())) {
       manifest_.pages.begin = header.number + 1;
-      blobs_.clear();
       return;
     }
     manifest_.pages.end = header.number + 1;
@@ -160,41 +199,33 @@ class FillTask final : public FolderTask {
       next_run_from_ = next_run_from_.value_or(state.run_page);
     }
     manifest_.end = {page.ref, state.lineage.position({header.epoch, header.number})};
-    Encoder whole;
-    whole.put(header);
-    whole.put_encoded(page.encoded_body.view());
-    blobs_.push_back(
-        {{page.ref, {.kind = BlobKind::page, .epoch = header.epoch, .page = header.number}}, whole.bytes()});
-
-    const auto is_own = [this](TriggerId id) {
-      return run_of(id) == run_ && manifest_.triggers.contains(number_of(id));
-    };
     const PageBody body = page.body().value();
-    const bool is_of_dumps = is_dump_volume(number_of(job_.volume.id));
-    const bool is_whole_run = manifest_.triggers.end == max_trigger_number;
-    for (const Accepted& accepted : body.accepted) {
-      manifest_.dumps += accepted.decision.dump && is_own(accepted.trigger) && !is_of_dumps ? 1 : 0;
-    }
-    std::set<TriggerId> dumps;
     for (const RunEvent& event : body.events) {
-      if (const auto* dump = std::get_if<DumpSaved>(&event.what)) {
-        dumps.insert(dump->accepted.trigger);
-        if (is_whole_run ? event.run == run_ : volume_id(event.run, dump->volume) == job_.volume.id) {
-          ++manifest_.records;
-          trail_.add(manifest_.has_samples ? *dump : DumpSaved{});
-        }
-      }
-    }
-    for (const Saved& saved : body.saved) {
-      if (!is_own(saved.trigger) || is_of_dumps || dumps.contains(saved.trigger)) {
+      const auto* dump = std::get_if<DumpSaved>(&event.what);
+      if (dump == nullptr || job_.volume.id != volume_id(event.run, 1)) {
         continue;
       }
-      ++manifest_.records;
-      std::vector<uint32_t> places = body.packs_in(saved.lists);
-      places.insert(places.end(), saved.packs.begin(), saved.packs.end());
-      for (const uint32_t place : manifest_.has_samples ? places : std::vector<uint32_t>()) {
-        packs_[body.packs[place].blob.id] = body.packs[place].blob;
+      if (const VolumeId id = volume_id(run_, dump->volume); is_unlisted(head_->state, id)) {
+        const VolumeExtent begun{id, {header.number}, manifest_.triggers, manifest_.has_samples};
+        extents_.try_emplace(id, begun).first->second.pages.end = header.number + 1;
       }
+    }
+  }
+
+  void report_walks() {
+    std::vector<VerifiedDumps> dumps;
+    for (const auto& [id, walked] : walked_) {
+      manifest_.lost_pages.add(walked.lost_pages);
+      if (id != job_.volume.id) {
+        dumps.push_back({id, length_of(walked.saved), packs_to_spare(walked.lost_packs)});
+      }
+    }
+    const WalkedVolume& own = walked_.at(job_.volume.id);
+    manifest_.records = length_of(own.saved);
+    manifest_.dumps = is_dump_volume(number_of(job_.volume.id)) ? 0 : length_of(own.dumps);
+    manifest_.lost_packs = packs_to_spare(own.lost_packs);
+    if (number_of(job_.volume.id) == 1 && has_unlisted_dumps(head_->state, run_)) {
+      manifest_.unlisted = std::move(dumps);
     }
   }
 
@@ -207,8 +238,9 @@ class FillTask final : public FolderTask {
       std::ranges::copy(shop().folders.shares.at(file.name), std::back_inserter(blobs_));
     }
     for (const BlobRef& pack : written.lost) {
-      add_lost(manifest_.lost_packs, pack.id);
+      walked_.at(packs_.at(pack.id).second).lost_packs.push_back(pack);
     }
+    report_walks();
     stage_ = Stage::seeing;
     return SeeFiles{{name(), job_.attempt}, written.files};
   }
@@ -256,9 +288,13 @@ class FillTask final : public FolderTask {
   VerifiedVolume manifest_;
   std::optional<PageNumber> next_run_from_;
   std::vector<ArchiveFolders::Blob> blobs_;
-  std::map<BlobId, BlobRef> packs_;
-  ManifestTrail trail_;
-  bool is_reading_ = false;
+  std::map<BlobId, std::pair<BlobRef, VolumeId>> packs_;
+  RunInfo info_;
+  FlickeringBlobs source_{shop()};
+  std::map<VolumeId, VolumeExtent> extents_;  ///< Those that are yet to be walked.
+  std::unique_ptr<VolumeWalk> walk_;          ///< Of the first of them.
+  std::map<VolumeId, WalkedVolume> walked_;
+  bool has_moved_ = false;
   std::optional<TaskResult> answer_;
   Lifetime lifetime_;
 };

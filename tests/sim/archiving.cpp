@@ -41,7 +41,7 @@ void ArchiveHavoc::strike() {
     case 0:
       return trial_.faults.knock_out(random_.pick(trial_.config.nodes_of(Role::archiver)), length);
     case 1:
-      return trial_.faults.trouble_archive(random_.one_of({failing, hung, namesakes}), length);
+      return trial_.faults.trouble_archive(random_.one_of({failing, hung, namesakes, flickering}), length);
     default:
       trial_.faults.ambush(ArchiverState::kind, lifetime_.guard([this, length](NodeId from, NodeId to) {
         trial_.faults.knock_out(trial_.config.node(random_.one_of({from, to})), length);

@@ -332,12 +332,13 @@ void Faults::misplace_folder(StorageId node, const SimDisk::Files& folder, Durat
 
 void Faults::trouble_archive(ArchiveTrouble trouble, Duration length) {
   using Health = ArchiveFolders::Folder::Health;
-  constexpr std::array words{"fails", "hangs", "has namesakes"};
+  constexpr std::array words{"fails", "hangs", "has namesakes", "sees blobs vanish and return"};
   loop_.trace("FAULT: the archive {} for {:.3f} s", words.at(static_cast<size_t>(trouble)), seconds(length));
   ArchiveFolders& archive = *cluster_.archive;
-  if (trouble == ArchiveTrouble::namesakes) {
-    archive.has_namesakes = true;
-    end_after(length, [&archive] { archive.has_namesakes = false; });
+  if (trouble == ArchiveTrouble::namesakes || trouble == ArchiveTrouble::flickering) {
+    bool& is_on = trouble == ArchiveTrouble::namesakes ? archive.has_namesakes : archive.blobs_flicker;
+    is_on = true;
+    end_after(length, [&is_on] { is_on = false; });
     return;
   }
   Health& health = loop_.random().pick(archive.both).health;

@@ -30,7 +30,7 @@ class Faults {
     small
   };
   enum class DiskLoss : uint8_t { wiped, rolled_back, damaged };
-  enum class ArchiveTrouble : uint8_t { failing, hung, namesakes };
+  enum class ArchiveTrouble : uint8_t { failing, hung, namesakes, flickering };
 
   Faults(SimLoop& loop, const Config& config, Cluster& cluster, Witnesses witnesses)
       : loop_(loop), config_(config), cluster_(cluster), witnesses_(witnesses) {}

@@ -62,8 +62,7 @@ void VolumeKeeper::cut_if_due() {
   const LogState& state = log_.state();
   const LoggedVolume* open = open_volume(state);
   if (open == nullptr) {
-    if (is_open(state.phase) && state.volumes.waiting.size() < max_logged_volumes &&
-        !state.dumps.uncut_runs.contains(state.run)) {
+    if (can_open_first_volume(state)) {
       open_first_volume(log_.change_state(), clock_.now());
       page_bytes_at_cut_ = log_.sealed_bytes();
     }

@@ -45,6 +45,20 @@ class Archiving : public Scenario {
       trial.run_for(200ms);
     }
   }
+  TriggerId save_a_dump(Trial& trial) {
+    Decision dump = decision(AllModules{}, 0s, 200ms);
+    dump.dump = true;
+    return answered(trial.submit(dump)).trigger.value();
+  }
+  /// The open run then has no volume.
+  void fill_the_list(Trial& trial) {
+    trial.faults.trouble_archive(failing, 1h);
+    for (RunNumber run{2}; run.value < max_logged_volumes + 8; ++run) {
+      trial.submit(decision());
+      trial.run_for(50ms);
+      carry_out(RollRun{run});
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Archiving, testing::Values(1, 2), testing::PrintToStringParamName());
 
@@ -83,17 +97,41 @@ TEST_P(Archiving, NothingIsFreedWhileTheLogHasOnlyTwoOfThreeNodes) {
 
 TEST_P(Archiving, RunsThatFindTheListFullAreArchivedWhole) {
   Trial& trial = begin(with_archive(small_config()));
-  trial.faults.trouble_archive(failing, 1h);
-  for (RunNumber run{2}; run.value < max_logged_volumes + 8; ++run) {
-    trial.submit(decision());
-    trial.run_for(50ms);
-    carry_out(RollRun{run});
-  }
+  fill_the_list(trial);
   answered(trial.submit(decision()));
   EXPECT_EQ(volumes(trial).waiting.size(), max_logged_volumes);
   EXPECT_FALSE(uncut_runs(trial.ledger.state()).empty());
   trial.faults.heal();
   trial.await("the open run to be cut", [&] { return volumes(trial).records > 0; });
+  require_all_archived(trial);
+}
+
+TEST_P(Archiving, ARunThatSavedADumpWhileTheListWasFullIsArchivedWhileItGoesOn) {
+  Trial& trial = begin(with_archive(small_config()));
+  fill_the_list(trial);
+  save_a_dump(trial);
+  carry_out(RollRun{trial.ledger.state().run + 1});
+  const TriggerId dump = save_a_dump(trial);
+  const BlobLabel label = trial.copies.label_of(trial.ledger.find(dump)->packs.front().blob.id);
+  trial.faults.heal();
+  trial.await(
+      "the dump to be freed",
+      [&] { return volumes(trial).freed.has_all_of(volume_id(label.run, label.volume)); }, 60s);
+  save_a_dump(trial);
+  require_all_archived(trial);
+  EXPECT_TRUE(trial.deletions.pack_files().empty());
+}
+
+TEST_P(Archiving, BlobsThatVanishAndReturnBetweenTwoReadsAreArchivedInTheEnd) {
+  Trial& trial = begin(with_archive(small_config()));
+  trial.faults.trouble_archive(flickering, 1h);
+  for (int dumps = 0; dumps < 12; ++dumps) {
+    save_a_dump(trial);
+    trial.run_for(500ms);
+  }
+  EXPECT_FALSE(volumes(trial).freed.lossy.empty());
+  trial.faults.heal();
+  trial.await("the supplements", [&] { return volumes(trial).lacking().empty(); }, 60s);
   require_all_archived(trial);
 }
 

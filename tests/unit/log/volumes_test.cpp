@@ -43,6 +43,14 @@ class Volumes : public testing::Test {
             .triggers = volume.triggers,
             .records = 10};
   }
+  /// Gives the number of its volume.
+  uint32_t save_unlisted_dump() {
+    state.volumes.waiting.clear();
+    open_dump(state, {.accepted = {trigger_id(run, 3)}});
+    const uint32_t volume = state.dumps.open.front().volume;
+    close_dump(state, trigger_id(run, 3), PageNumber{11});
+    return volume;
+  }
   bool note(uint32_t number, const VerifiedVolume& verified) {
     const bool is_noted = note_verified(state, volume_id(run, number), verified).has_value();
     order_freed(state, state.volumes.freeable);
@@ -64,13 +72,50 @@ TEST_F(Volumes, AWholeRunKeepsTheLostPacksOfItsDumpsUntilTheyAreArchived) {
   close_dump(state, trigger_id(run, 3), PageNumber{20});
 
   constexpr BlobId lost{5, 5};
-  add_lost(verified.lost_packs, lost);
+  VerifiedDumps dump{volume_id(run, volume)};
+  add_lost(dump.lost_packs, lost);
+  verified.unlisted = {dump};
   EXPECT_TRUE(note(1, verified));
   EXPECT_TRUE(is_freed(volume) && !is_freed(volume, lost) && !state.released.contains(run));
   EXPECT_EQ(length_of(state.volumes.lacking()), 1);
-  verified.lost_packs = {};
-  EXPECT_TRUE(note(1, verified));
+  verified.unlisted.reset();
+  EXPECT_TRUE(note(1, verified) && !is_freed(volume, lost));
+  EXPECT_TRUE(note(volume, verified));
   EXPECT_TRUE(is_freed(volume, lost) && state.released.contains(run) && state.dumps.uncut_runs.empty());
+}
+
+TEST_F(Volumes, ADumpThatALostPageHidIsFreedOnlyOnceAReportNamesIt) {
+  const VerifiedVolume whole = fill(true);
+  const uint32_t dump = save_unlisted_dump();
+  VerifiedVolume lacking = whole;
+  lacking.lost_pages = {{{PageNumber{11}, PageNumber{12}}}};
+  lacking.unlisted.emplace();
+  EXPECT_TRUE(note(1, lacking) && !is_freed(dump) && !uncut_runs(state).contains(run));
+  LogState as_version_4_left_it = state;
+  as_version_4_left_it.dumps.uncut_runs = {};
+  as_version_4_left_it.volumes.archived.add(dump_volumes_of(run));
+
+  for (const LogState& start : {state, as_version_4_left_it}) {
+    state = start;
+    VerifiedVolume report = whole;
+    EXPECT_TRUE(is_unlisted(state, volume_id(run, dump)));
+    EXPECT_TRUE(note(1, report) && !is_freed(dump) && !state.released.contains(run));
+    EXPECT_EQ(length_of(state.volumes.lacking()), 1);
+    report.unlisted = {VerifiedDumps{volume_id(run, dump)}};
+    EXPECT_TRUE(note(1, report) && is_freed(dump) && state.released.contains(run));
+  }
+}
+
+TEST_F(Volumes, ADumpFromBeforeTheFirstCutDoesNotGoWithTheLastVolume) {
+  const uint32_t dump = save_unlisted_dump();
+  open_dump(state, {.accepted = {trigger_id(run, 4)}});
+  EXPECT_FALSE(can_open_first_volume(state));
+  state.dumps.open.clear();
+  open_first_volume(state, {});
+  VerifiedVolume first = fill();
+  EXPECT_TRUE(note(2, fill(true)) && is_freed(2) && !is_freed(dump));
+  first.unlisted = {VerifiedDumps{volume_id(run, dump)}};
+  EXPECT_TRUE(note(1, first) && is_freed(dump) && state.released.contains(run));
 }
 
 TEST_F(Volumes, AReportThatDiffersFromTheLogFreesNothing) {

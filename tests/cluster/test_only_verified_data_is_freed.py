@@ -1,0 +1,135 @@
+"""What was away when an archiver looked for it is archived later, and is not deleted before."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness import blobs, processes
+from harness.archives import archive, folders, manifest, volumes
+from harness.histories import save
+from harness.waiting import eventually
+from test_archivers import (  # noqa: F401
+    ARCHIVE,
+    SHORT_VOLUMES,
+    archiving,
+    assert_each_has_all,
+    frozen_worker,
+    restart_archiver,
+    wait_for_alarm,
+    wait_until_archived,
+)
+from test_using_dumps import PATIENT
+
+
+def save_a_dump(cluster):
+    """Gives its record, and the pages that accepted and saved it, with those between."""
+    trigger = cluster.objects("dump", "--key", "burst", "--before", 0, "--after", "300ms")[-1]["trigger"]
+    cluster.wait_for_two_copies()
+    blobs.wait_for_third_copies(cluster)
+    pages = [page for _, page in sorted(blobs.pages(cluster).items()) if b"burst" in page.data]
+    return cluster.objects("get", trigger)[0], pages
+
+
+def assert_each_has_the_dump(cluster, pair, record):
+    for folder in pair:
+        assert cluster.objects("get", "--archive", folder, "--run", 1, record["trigger"]) == [record]
+
+
+def with_storage_down(cluster, change, changed):
+    restart = cluster.kill(*cluster.names("storage"))
+    for blob in changed:
+        change(blob)
+    restart()
+    cluster.wait_until_healthy()
+
+
+def test_a_manifest_that_returns_during_the_job_costs_no_samples(archiving):  # noqa: F811
+    cluster, pair = archiving(**PATIENT)
+    once = cluster.root / "stop-once"
+    once.touch()
+    restart_archiver(cluster, stop_before="/pages-", stop_once=once)
+    away = pair[1].rename(cluster.root / "away")
+    record, _ = save_a_dump(cluster)
+    manifests = [blob for blob in blobs.packs(cluster, 1) if blob.name[0] < 2**63]
+    with_storage_down(cluster, blobs.Blob.destroy, manifests)
+    away.rename(pair[1])
+    worker = frozen_worker(cluster)  # It has tried to follow them, and has yet to fetch them.
+    with_storage_down(cluster, blobs.Blob.mend, manifests)
+    processes.send([worker], signal.SIGCONT)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    assert_each_has_the_dump(cluster, pair, record)
+
+
+@pytest.mark.parametrize("by_hand", [False, True], ids=["by the archivers", "by hand"])
+def test_a_dump_that_lost_pages_had_hidden_is_archived_when_they_return(running, by_hand):
+    cluster = running(**PATIENT)
+    pair = folders(cluster)
+    save(cluster, "early", 1)
+    record, pages = save_a_dump(cluster)
+    save(cluster, "late", 1)
+    cluster.reconfigure(settings=ARCHIVE)
+    cluster.down()
+    for page in pages:
+        page.destroy()
+    cluster.up()
+    wait_for_alarm(cluster, "archived without some lost data")
+    cluster.down()
+    for page in pages:
+        page.mend()
+    cluster.reconfigure(settings={} if by_hand else ARCHIVE)
+    cluster.up()
+    if by_hand:
+        archive(cluster, pair)
+    wait_until_archived(cluster)
+    assert_each_has_the_dump(cluster, pair, record)
+
+
+def test_a_run_that_saved_a_dump_before_the_archive_was_on_is_archived_while_it_goes_on(running):
+    cluster = running(**PATIENT)
+    pair = folders(cluster)
+    record, _ = save_a_dump(cluster)
+    cluster.pluck("down", "--keep-run")
+    cluster.reconfigure(settings=SHORT_VOLUMES)
+    cluster.up()
+    save(cluster, "later", 2)
+    eventually(lambda: cluster.status()["archived"] == 3, "all three records to be archived")
+    eventually(lambda: not blobs.packs(cluster, 1), "their packs to go")
+    assert_each_has_the_dump(cluster, pair, record)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+
+
+def test_a_lost_page_that_accepted_a_dump_holds_up_no_volume(archiving):  # noqa: F811
+    cluster, pair = archiving(**PATIENT)
+    save(cluster, "early", 1)
+    record, pages = save_a_dump(cluster)
+    save(cluster, "late", 1)
+    with_storage_down(cluster, blobs.Blob.destroy, pages[:1])
+    cluster.stop_run()
+    wait_for_alarm(cluster, "archived without some lost data")
+    eventually(lambda: cluster.status()["archived"] == 3, "all three records to be archived")
+    archive(cluster, pair, "--accept-losses")
+    wait_until_archived(cluster)
+    assert_each_has_the_dump(cluster, pair, record)
+
+
+def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    restart = cluster.kill("archiver-0")
+    shutil.rmtree(pair[0])
+    pair[0].mkdir()
+    cluster.start_run()
+    save(cluster, "first", 1)
+    eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
+    save(cluster, "second", 2)
+    cluster.stop_run()
+    assert "by itself" in archive(cluster, pair, "--new-folder", pair[0], run=2, expect=1).stderr
+    assert not list(cluster.root.glob("[ab]/run-000002/*"))
+    restart()
+    wait_until_archived(cluster, 2)
+    assert_each_has_all(cluster, pair, 2)
+    assert sum(manifest(volume)["records"] for volume in volumes(pair[1], 2)) == 3
