@@ -27,7 +27,7 @@ from harness.archives import (
 from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
 from harness.heavy import HEAVY, play
-from harness.stored_cluster import LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
+from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
 from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.waiting import PATIENCE_S, eventually
 from test_holes import cold_start_without
@@ -401,7 +401,7 @@ def test_samples_that_a_restore_brings_back_to_a_released_run_are_read_from_each
         assert [run["samples"] for run in cluster.objects("runs", "--archive", folder)] == ["archived"]
 
 
-@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2, VERSION_3], ids=["1", "2", "3"])
+@pytest.mark.parametrize("stored", VERSIONS, ids=lambda stored: stored.suffix[1:])
 def test_the_runs_of_an_earlier_version(configured, stored):
     cluster = configured(**LAYOUT)
     install(cluster, stored)

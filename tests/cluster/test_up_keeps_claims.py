@@ -1,16 +1,10 @@
 """What `down` advises must not cost the samples that it has just refused to free."""
 
-import os
 import time
-from pathlib import Path
 
-import pytest
-
-import harness.cluster
 from checker.detector import Detector
 from harness.client import decision
-
-EARLIER = os.environ.get("PLUCK_EARLIER_BINARY")
+from harness.last_release import installed, last_release
 
 
 def with_a_dead_holder(running):
@@ -30,13 +24,12 @@ def check_that_up_refuses(cluster):
     assert "readout-0 has left samples" in cluster.pluck("check", expect=1).stdout
 
 
-@pytest.mark.skipif(not EARLIER, reason="PLUCK_EARLIER_BINARY must name a build of 2fe2898")
-def test_up_leaves_the_held_samples_of_the_earlier_release(running, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(harness.cluster, "BINARY", Path(EARLIER))
+def test_up_saves_the_held_samples_of_the_earlier_release(running):
+    """Its hold areas are laid out as this version's. The next test has those that are not."""
+    with installed(last_release()):
         cluster, client = with_a_dead_holder(running)
-    check_that_up_refuses(cluster)
-    monkeypatch.setattr(harness.cluster, "BINARY", Path(EARLIER))
+    assert "pluck up" in cluster.pluck("down", "--timeout", 1, expect=1).stderr
+    cluster.kill_everything()
     cluster.up()
     assert cluster.record(*client.finish())["complete"]
 

@@ -6,10 +6,13 @@ import shutil
 import pytest
 
 from checker.records import check_record
+from harness import blobs, stored_archive
+from harness.archives import archive, folders
+from harness.archives import contents as archived_files
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
 from harness.folders import contents, put_in_place
-from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
+from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSIONS, answers, install
 from harness.waiting import eventually
 
 FOREIGN = GOLDEN / "cluster.1" / "disk"
@@ -48,7 +51,7 @@ def assert_has_earlier_records(cluster, stored=VERSION_1):
         assert_has(cluster.objects("get", "--run", run, f"1-{len(records)}"), records)
 
 
-@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2, VERSION_3], ids=["1", "2", "3"])
+@pytest.mark.parametrize("stored", VERSIONS, ids=lambda stored: stored.suffix[1:])
 def test_every_command_works_on_the_runs_of_an_earlier_version(configured, stored):
     cluster = configured(**LAYOUT)
     install(cluster, stored)
@@ -82,6 +85,45 @@ def test_every_command_works_on_the_runs_of_an_earlier_version(configured, store
     assert cluster.start_run() == 4
     check_record(cluster.record(*cluster.submit(decision("new", modules="all"))), cluster.detector)
     assert cluster.verifies(4)
+
+
+def test_an_archive_a_freed_log_and_dumps_of_an_earlier_version(configured):
+    stored = stored_archive.ARCHIVED_4
+    cluster, said = configured(**stored_archive.LAYOUT), answers(stored)
+    install(cluster, stored)
+    pair = folders(cluster)
+    cluster.up()
+    assert [outcome.trigger for outcome in cluster.submit(*said["unsaved"][2])] == [(2, 3)]
+    assert [outcome.trigger for outcome in cluster.submit(decision("new"))] == [(2, 4)]
+    history = cluster.objects("history")
+    for entry in (entry for entry in said["history"][0] if entry["kind"] == "command"):
+        assert entry in [cut_down(each, entry) for each in history]
+
+    def assert_reads_all(*source):
+        for run, lines in said["list"].items():
+            assert_has(cluster.objects("list", "--run", run, "--decisions", *source)[: len(lines)], lines)
+            assert_has(cluster.objects("get", "--run", run, f"1-{len(lines)}", *source), said["get"][run])
+            cluster.pluck("verify", "--run", run, *source)
+        assert_has(cluster.objects("livetime", "--run", 1, *source), said["livetime"][1])
+        (drained,) = cluster.objects("get", "--run", 2, 3, *source)
+        check_record(drained, cluster.detector)
+        assert drained["complete"] and drained["dump"]
+
+    cluster.wait_for_two_copies()
+    assert_reads_all()
+    cluster.stop_run()
+    eventually(lambda: not blobs.packs(cluster, 2), "run 2 to be freed")
+    eventually(lambda: cluster.objects("runs")[1]["samples"] == "archived", "all of it to be archived")
+    for source in ((), *(("--archive", folder) for folder in pair)):
+        assert_reads_all(*source)
+    retried = cluster.submit(*(line["decision"] for line in said["list"][1]))
+    assert [outcome.trigger for outcome in retried] == [(1, 1), (1, 2), (1, 3)]
+
+    # A folder that has lost the run gets the same files again.
+    shutil.rmtree(pair[1] / "run-000001")
+    archive(cluster, pair)
+    for folder in pair:
+        assert archived_files(stored / "a").items() <= archived_files(folder).items()
 
 
 def test_the_pages_of_version_1_get_a_third_copy(upgraded):

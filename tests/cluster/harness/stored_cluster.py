@@ -3,6 +3,7 @@
     cd tests/cluster && PLUCK_BINARY=EARLIER_PLUCK python3 -m harness.stored_cluster FOLDER
 """
 
+import contextlib
 import json
 import shutil
 import sys
@@ -20,16 +21,27 @@ GOLDEN = Path(__file__).parents[2] / "golden" / "files"
 VERSION_1 = GOLDEN / "three-nodes.1"
 VERSION_2 = GOLDEN / "three-nodes.2"
 VERSION_3 = GOLDEN / "three-nodes.3"
+VERSION_4 = GOLDEN / "three-nodes.4"
+VERSIONS = [VERSION_1, VERSION_2, VERSION_3, VERSION_4]
+NO_DATA = shutil.ignore_patterns("ballast-*", "*.lock")
 LAYOUT = {"detector": Detector(modules=2, buffer_s=2), "readouts": 1, "builders": 1}
 
 
+def _copy_the_rest(source, source_state, target, target_state):
+    for file in [*source_state.glob("*.bookmark"), *source_state.glob("*.note")]:
+        shutil.copy(file, target_state)
+    for folder in source_state.glob("history"):
+        shutil.copytree(folder, target_state / folder.name)
+    for name in ("export", "a", "b"):
+        if (source / name).exists():
+            shutil.copytree(source / name, target / name, ignore=NO_DATA)
+
+
 def install(cluster, stored=VERSION_1):
-    """Gives a cluster that is down the storage folders, and puts the exports beside its configuration."""
+    """Gives a cluster that is down its folders, and puts exports and archives beside its configuration."""
     for name in cluster.names("storage"):
         shutil.copytree(stored / name, cluster.folder(name) / "blobs")
-    for bookmark in stored.glob("*.bookmark"):
-        shutil.copy(bookmark, cluster.root / "state")
-    shutil.copytree(stored / "export", cluster.root / "export")
+    _copy_the_rest(stored, stored, cluster.root, cluster.root / "state")
 
 
 def answers(stored=VERSION_1):
@@ -64,26 +76,31 @@ def _take_three_runs(cluster):
     cluster.wait_for_two_copies()
 
 
+@contextlib.contextmanager
+def scratch_cluster(**layout):
+    with tempfile.TemporaryDirectory(dir="/tmp") as root, port_block() as ports:
+        with contextlib.closing(Cluster(Path(root), Layout(ports.start, **layout))) as cluster:
+            yield cluster
+
+
+def keep(cluster, printed, stored):
+    """The reverse of install() and answers()."""
+    cluster.pluck("down", "--keep-run")
+    for name in cluster.names("storage"):
+        shutil.copytree(cluster.folder(name) / "blobs", stored / name, ignore=NO_DATA)
+    _copy_the_rest(cluster.root, cluster.root / "state", stored, stored)
+    (stored / "answers.json").write_text(json.dumps(printed) + "\n")
+
+
 def make(stored):
-    with tempfile.TemporaryDirectory() as root, port_block() as ports:
-        cluster = Cluster(Path(root), Layout(ports.start, **LAYOUT))
-        try:
-            _take_three_runs(cluster)
-            printed = {
-                "list": {run: cluster.objects("list", "--run", run) for run in (1, 2, 3)},
-                "get": {run: cluster.read_run(run).records for run in (2, 3)},
-                "livetime": {run: cluster.objects("livetime", "--run", run) for run in (1, 2)},
-            }
-            cluster.pluck("down", "--keep-run")
-            no_data = shutil.ignore_patterns("ballast-*", "*.lock")
-            for name in cluster.names("storage"):
-                shutil.copytree(cluster.folder(name) / "blobs", stored / name, ignore=no_data)
-            for bookmark in (cluster.root / "state").glob("*.bookmark"):
-                shutil.copy(bookmark, stored)
-            shutil.copytree(cluster.root / "export", stored / "export", ignore=no_data)
-            (stored / "answers.json").write_text(json.dumps(printed) + "\n")
-        finally:
-            cluster.close()
+    with scratch_cluster(**LAYOUT) as cluster:
+        _take_three_runs(cluster)
+        printed = {
+            "list": {run: cluster.objects("list", "--run", run) for run in (1, 2, 3)},
+            "get": {run: cluster.read_run(run).records for run in (2, 3)},
+            "livetime": {run: cluster.objects("livetime", "--run", run) for run in (1, 2)},
+        }
+        keep(cluster, printed, stored)
 
 
 if __name__ == "__main__":
