@@ -31,6 +31,9 @@ Result<PlainFile> PlainFile::open(const fs::path& path) {
   // Opening a pipe would wait for its writer.
   PlainFile file(path, -1);
   file.descriptor_ = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (file.descriptor_ < 0 && errno == EWOULDBLOCK) {  // Another program has a lease, and must give it back.
+    file.descriptor_ = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  }
   struct stat facts{};
   if (file.descriptor_ < 0 || fstat(file.descriptor_, &facts) != 0) {
     return file.error("read");
@@ -45,7 +48,9 @@ Result<PlainFile> PlainFile::open(const fs::path& path) {
 Result<PlainFile> PlainFile::open_past_cache(const fs::path& path) {
   Result<PlainFile> file = open(path);
   PLUCK_TRY(file);
-  PLUCK_TRY(file->sync());
+  if (fsync(file->descriptor_) != 0 && errno != EINVAL && errno != EROFS) {
+    return file->error("sync");
+  }
   posix_fadvise(file->descriptor_, 0, 0, POSIX_FADV_DONTNEED);
   file->pass_by_cache(true);
   return file;
@@ -127,8 +132,7 @@ bool PlainFile::pass_by_cache(bool passes) const {
 
 tl::unexpected<Error> PlainFile::error(std::string_view verb) const {
   const int cause = errno;
-  const bool is_gone =
-      verb == "read" && (cause == ENOENT || cause == EIO || cause == EBADMSG || cause == EUCLEAN);
+  const bool is_gone = verb == "read" && cause == ENOENT;
   return tl::unexpected(Error{is_gone ? Error::Kind::lost : Error::Kind::failed,
                               fmt::format("cannot {} {}: {}", verb, path_.native(), std::strerror(cause))});
 }

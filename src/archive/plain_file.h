@@ -7,8 +7,8 @@
 
 namespace pluck {
 
-/// An open file of an archive. Errors name it, and are of the kind `lost` if it is missing, too short or
-/// unreadable on its disk, so that a good copy should take its place.
+/// An open file of an archive. Errors name it, and are of the kind `lost` only if it is missing or too
+/// short. A file that cannot be read may be sound, as when its server is out for a moment.
 class PlainFile {
  public:
   /// Memory and offsets that are multiples of this let reads and writes pass by the cache.
@@ -19,7 +19,8 @@ class PlainFile {
   static uint64_t moved_bytes();
 
   static Result<PlainFile> open(const std::filesystem::path& path);
-  /// Syncs it, so that what is read comes from the disk, and will still be there after a crash.
+  /// Syncs it, so that what is read comes from the disk, and will still be there after a crash. A disk
+  /// that has gone read-only is read as it is.
   static Result<PlainFile> open_past_cache(const std::filesystem::path& path);
   /// Fails if it exists.
   static Result<PlainFile> create(const std::filesystem::path& path);

@@ -1,5 +1,7 @@
 #include "archive/volume_writer.h"
 
+#include "archive/archive_folder.h"
+
 namespace pluck {
 namespace {
 
@@ -40,70 +42,93 @@ Result<std::unique_ptr<DraftFiles>> copy_as_index(const PlainFile& source,
   return drafts;
 }
 
-tl::unexpected<Error> beyond_mending() {
-  return loss("no folder has a good copy");
-}
+/// Makes one good file from what is left of its copies.
+class Mender {
+ public:
+  Mender(const VolumeFile& file, std::span<const fs::path> folders) : file_(file) {
+    for (const fs::path& folder : folders) {
+      if (Result<PlainFile> copy = PlainFile::open(folder / file.name); has_worked(copy)) {
+        sources_.push_back(std::move(*copy));
+      }
+    }
+  }
 
-Result<> replace_if_right(DraftFiles& drafts, const VolumeFile& file) {
-  if (drafts.size() != file.size || drafts.adler32() != file.adler32) {
+  Result<> mend_index(const fs::path& folder) {
+    for (const PlainFile& source : sources_) {
+      if (has_worked(copy_as_index(source, {&folder, 1}).and_then([this](const auto& drafts) {
+            return replace_if_right(*drafts);
+          }))) {
+        return {};
+      }
+    }
     return beyond_mending();
   }
-  return drafts.publish(DraftFiles::Existing::is_replaced);
-}
 
-Result<> mend_index(const VolumeFile& file, std::span<const PlainFile> sources, const fs::path& folder) {
-  for (const PlainFile& source : sources) {
-    Result<> mended = copy_as_index(source, {&folder, 1}).and_then([&](const auto& drafts) {
-      return replace_if_right(*drafts, file);
-    });
-    if (!is_lost(mended)) {
-      return mended;
+  Result<> mend_blobs(const fs::path& folder) {
+    std::vector<BlobEntry> entries = entries_left();
+    if (entries.size() != file_.blobs) {
+      return beyond_mending();
     }
-  }
-  return beyond_mending();
-}
-
-/// The sound entries of all copies, in the order of their blobs.
-std::vector<BlobEntry> entries_left(const VolumeFile& file, std::span<const PlainFile> sources) {
-  const ByteRange range = index_range(file.size, file.blobs).value();
-  std::vector<BlobEntry> entries;
-  for (const PlainFile& source : sources) {
-    if (const Result<Bytes> bytes = source.read(range)) {
-      const BlobIndex index = parse_blob_index(bytes->view(), range.begin);
-      entries.insert(entries.end(), index.entries.begin(), index.entries.end());
+    const auto drafts = begin_blob_file({&folder, 1}, file_.name);
+    PLUCK_TRY(drafts);
+    for (const BlobEntry& entry : entries) {
+      PLUCK_TRY(
+          good_copy(entry).and_then([&](const Bytes& bytes) { return (*drafts)->append(bytes.view()); }));
     }
+    PLUCK_TRY(end_blob_file(**drafts, file_.name, std::move(entries)));
+    return replace_if_right(**drafts);
   }
-  std::ranges::stable_sort(entries, {}, &BlobEntry::id);
-  entries.erase(std::ranges::unique(entries, {}, &BlobEntry::id).begin(), entries.end());
-  std::ranges::sort(entries, {}, &BlobEntry::offset);
-  return entries;
-}
 
-Result<Bytes> good_copy(const BlobEntry& entry, std::span<const PlainFile> sources) {
-  for (const PlainFile& source : sources) {
-    if (Result<Bytes> bytes = source.read({entry.offset, entry.offset + entry.size});
-        bytes && checksum(bytes->view()) == entry.checksum) {
-      return bytes;
+ private:
+  template <class T>
+  bool has_worked(const Result<T>& result) {
+    if (!result && !is_lost(result)) {
+      trouble_ = result.error();
     }
+    return result.has_value();
   }
-  return beyond_mending();
-}
 
-Result<> mend_blobs(const VolumeFile& file, std::span<const PlainFile> sources, const fs::path& folder) {
-  std::vector<BlobEntry> entries = entries_left(file, sources);
-  if (entries.size() != file.blobs) {
+  tl::unexpected<Error> beyond_mending() const {
+    return trouble_ ? tl::unexpected(*trouble_) : loss("no folder has a good copy");
+  }
+
+  Result<> replace_if_right(DraftFiles& drafts) const {
+    if (drafts.size() != file_.size || drafts.adler32() != file_.adler32) {
+      return beyond_mending();
+    }
+    return drafts.publish(DraftFiles::Existing::is_replaced);
+  }
+
+  /// The sound entries of all copies, in the order of their blobs.
+  std::vector<BlobEntry> entries_left() {
+    const ByteRange range = index_range(file_.size, file_.blobs).value();
+    std::vector<BlobEntry> entries;
+    for (const PlainFile& source : sources_) {
+      if (const Result<Bytes> bytes = source.read(range); has_worked(bytes)) {
+        const BlobIndex index = parse_blob_index(bytes->view(), range.begin);
+        entries.insert(entries.end(), index.entries.begin(), index.entries.end());
+      }
+    }
+    std::ranges::stable_sort(entries, {}, &BlobEntry::id);
+    entries.erase(std::ranges::unique(entries, {}, &BlobEntry::id).begin(), entries.end());
+    std::ranges::sort(entries, {}, &BlobEntry::offset);
+    return entries;
+  }
+
+  Result<Bytes> good_copy(const BlobEntry& entry) {
+    for (const PlainFile& source : sources_) {
+      if (Result<Bytes> bytes = source.read({entry.offset, entry.offset + entry.size});
+          has_worked(bytes) && checksum(bytes->view()) == entry.checksum) {
+        return bytes;
+      }
+    }
     return beyond_mending();
   }
-  const auto drafts = begin_blob_file({&folder, 1}, file.name);
-  PLUCK_TRY(drafts);
-  for (const BlobEntry& entry : entries) {
-    PLUCK_TRY(good_copy(entry, sources).and_then([&](const Bytes& bytes) {
-      return (*drafts)->append(bytes.view());
-    }));
-  }
-  PLUCK_TRY(end_blob_file(**drafts, file.name, std::move(entries)));
-  return replace_if_right(**drafts, file);
-}
+
+  const VolumeFile& file_;
+  std::vector<PlainFile> sources_;
+  std::optional<Error> trouble_;  ///< The last error that may pass.
+};
 
 }  // namespace
 
@@ -147,23 +172,17 @@ Result<VolumeFile> add_index(const fs::path& source, std::span<const fs::path> f
   const auto drafts =
       PlainFile::open(source).and_then([&](const PlainFile& file) { return copy_as_index(file, folders); });
   PLUCK_TRY(drafts);
-  PLUCK_TRY((*drafts)->publish(DraftFiles::Existing::stays));
+  const bool is_unlisted =
+      std::ranges::all_of(folders, [](const fs::path& folder) { return is_lost(load_manifest_in(folder)); });
+  PLUCK_TRY(
+      (*drafts)->publish(is_unlisted ? DraftFiles::Existing::is_replaced : DraftFiles::Existing::stays));
   return VolumeFile{std::string(index_file_name), VolumeFileKind::index, (*drafts)->size(),
                     (*drafts)->adler32()};
 }
 
 Result<> mend_volume_file(const VolumeFile& file, std::span<const fs::path> sources, const fs::path& folder) {
-  std::vector<PlainFile> copies;
-  for (const fs::path& source : sources) {
-    Result<PlainFile> copy = PlainFile::open(source / file.name);
-    if (copy) {
-      copies.push_back(std::move(*copy));
-    } else if (!is_lost(copy)) {
-      return tl::unexpected(copy.error());
-    }
-  }
-  return file.kind == VolumeFileKind::index ? mend_index(file, copies, folder)
-                                            : mend_blobs(file, copies, folder);
+  Mender mender(file, sources);
+  return file.kind == VolumeFileKind::index ? mender.mend_index(folder) : mender.mend_blobs(folder);
 }
 
 }  // namespace pluck

@@ -39,13 +39,14 @@ class VolumeWriter {
   std::vector<VolumeFile> closed_;
 };
 
-/// Copies a file into the folders as their index. One that is there already stays, and may differ.
+/// Copies a file into the folders as their index. It takes the place of one that no manifest lists. Any
+/// other stays, and may differ.
 Result<VolumeFile> add_index(const std::filesystem::path& source,
                              std::span<const std::filesystem::path> folders);
 
 /// Writes the file anew in `folder`, byte for byte as it was. Each blob comes from any of `sources` that has
-/// it whole, so copies that are damaged in different places still make a good one. If they do not, the error
-/// is of the kind `lost`, and nothing has changed.
+/// it whole, so copies that are damaged in different places still make a good one. If they do not, nothing
+/// has changed, and the error is of the kind `lost` unless some copy could not be read.
 Result<> mend_volume_file(const VolumeFile& file, std::span<const std::filesystem::path> sources,
                           const std::filesystem::path& folder);
 

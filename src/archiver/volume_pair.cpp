@@ -19,9 +19,25 @@ namespace fs = std::filesystem;
 
 constexpr std::array<size_t, 2> both{0, 1};
 
-bool is_there(const fs::path& path) {
-  std::error_code ignored;
-  return fs::exists(path, ignored);
+/// Not if that cannot be told.
+bool is_absent(const fs::path& path) {
+  std::error_code error;
+  return !fs::exists(path, error) && !error;
+}
+
+Result<std::vector<std::string>> names_unless_absent(const fs::path& folder) {
+  return is_absent(folder) ? std::vector<std::string>() : names_in(folder);
+}
+
+bool is_readable(const fs::path& path) {
+  return PlainFile::open(path)
+      .and_then([](const PlainFile& file) { return file.read({0, file.size()}); })
+      .has_value();
+}
+
+/// Then no other file can have a blob that a record needs.
+bool lacks_nothing(const VolumeManifest& manifest) {
+  return manifest.losses.empty() && manifest.has_samples();
 }
 
 std::vector<std::string> names_if_any(const fs::path& folder) {
@@ -85,6 +101,7 @@ Result<> VolumePair::make_folders() const {
 }
 
 Result<bool> VolumePair::load_manifests() {
+  std::optional<Error> unreadable;
   for (const size_t copy : both) {
     // What killed attempts have left may be all that fills the disk. One that lives fails, and loses nothing.
     for (const std::string& name : names_if_any(folders_.at(copy))) {
@@ -96,8 +113,11 @@ Result<bool> VolumePair::load_manifests() {
     if (manifest) {
       manifests_.at(copy) = std::move(*manifest);
     } else if (!is_lost(manifest)) {
-      return tl::unexpected(manifest.error());
-    } else if (is_there(folders_.at(copy) / manifest_file_name)) {
+      if (is_readable(folders_.at(copy) / manifest_file_name)) {
+        return tl::unexpected(manifest.error());
+      }
+      unreadable = manifest_damage_.at(copy) = manifest.error();
+    } else if (!is_absent(folders_.at(copy) / manifest_file_name)) {
       manifest_damage_.at(copy) = manifest.error();
     }
   }
@@ -106,6 +126,11 @@ Result<bool> VolumePair::load_manifests() {
       manifests_.at(copy) = manifests_.at(1 - copy);
     }
   }
+  // It may be sound, so only one that lists all that it could may take its place.
+  if (const std::optional<VolumeManifest>& other = manifests_[0];
+      unreadable && !(other && lacks_nothing(*other))) {
+    return tl::unexpected(*unreadable);
+  }
   return was_whole_ = manifests_[0].has_value();
 }
 
@@ -113,8 +138,9 @@ Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) con
   std::vector<VolumeFile> files;
   std::set<std::string> taken;
   for (const fs::path& folder : folders_) {
-    discard(folder / index_file_name);  // It has no checksum of its own.
-    for (const std::string& name : names_if_any(folder)) {
+    const Result<std::vector<std::string>> names = names_unless_absent(folder);
+    PLUCK_TRY(names);
+    for (const std::string& name : *names) {
       if (kind_of_file(name).value_or(VolumeFileKind::index) == VolumeFileKind::index ||
           taken.contains(name)) {
         continue;
@@ -134,7 +160,9 @@ Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) con
 }
 
 bool VolumePair::has_begun() const {
-  return !names_if_any(folders_[0]).empty() || !names_if_any(folders_[1]).empty();
+  return std::ranges::any_of(folders_, [](const fs::path& folder) {
+    return names_unless_absent(folder) != std::vector<std::string>();
+  });
 }
 
 void VolumePair::build_in(const Folders& drafts) {
@@ -212,10 +240,7 @@ Result<> VolumePair::check_files(size_t copy, BlobSet& held, std::atomic<uint64_
   }
   Result<> all;
   for (const VolumeFile& file : manifest(copy).files) {
-    Result<> checked = check_file(copy, file, held);
-    if (!is_lost(checked)) {
-      PLUCK_TRY(checked);
-    } else if (all) {
+    if (Result<> checked = check_file(copy, file, held); all) {
       all = std::move(checked);
     }
     bytes += file.size;
@@ -239,11 +264,12 @@ Result<> VolumePair::check_file(size_t copy, const VolumeFile& file, BlobSet& he
     note_held(held, *sound);
     return {};
   };
-  Result<> first = check();
-  if (!is_lost(first)) {
-    return first;
+  const Result<> first = check();
+  if (first) {
+    return {};
   }
-  const std::string fault = is_there(path) ? first.error().message : path.native() + " is missing";
+  // Whatever the fault, it does no harm to put the same bytes there.
+  const std::string fault = is_absent(path) ? path.native() + " is missing" : first.error().message;
   if (const Result<> mended = mend_volume_file(file, folders_, folders_.at(copy)).and_then(check); !mended) {
     return tl::unexpected(
         Error{mended.error().kind, fmt::format("{}, and is not mended: {}", fault, mended.error().message)});
@@ -258,7 +284,7 @@ Result<> VolumePair::publish_manifest(size_t copy) {
   if (const std::optional<Error>& damage = manifest_damage_.at(copy)) {
     PLUCK_TRY(write_text(path, text, DraftFiles::Existing::is_replaced));
     mended_.at(copy).push_back(damage->message);
-  } else if (!is_there(path)) {
+  } else if (is_absent(path)) {
     PLUCK_TRY(write_text(path, text, DraftFiles::Existing::stays));
     if (was_whole_) {
       mended_.at(copy).push_back(path.native() + " is missing");
@@ -278,7 +304,9 @@ Result<> VolumePair::publish_manifest(size_t copy) {
 }
 
 /// A whole volume gains no file, so one that neither manifest lists is of an attempt that came to nothing.
+/// Beside a loss it may have what is lost.
 void VolumePair::remove_leftovers(size_t copy) const {
+  const bool has_all = lacks_nothing(manifest(0)) && lacks_nothing(manifest(1));
   std::set<std::string_view> listed;
   for (const size_t each : both) {
     for (const VolumeFile& file : manifest(each).files) {
@@ -286,7 +314,8 @@ void VolumePair::remove_leftovers(size_t copy) const {
     }
   }
   for (const std::string& name : names_if_any(folders_.at(copy))) {
-    if ((kind_of_file(name) && !listed.contains(name)) || (!read_by_others_.empty() && is_draft(name))) {
+    if ((has_all && kind_of_file(name) && !listed.contains(name)) ||
+        (!read_by_others_.empty() && is_draft(name))) {
       discard(folders_.at(copy) / name);
     }
   }

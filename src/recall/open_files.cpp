@@ -49,11 +49,16 @@ Result<std::optional<BlobEntry>> OpenArchiveFiles::find(const RunVolumes::File& 
   }
   Blocks& blocks = blocks_[file.path];
   Range<uint64_t> left{0, (file.listed->blobs + block_entries - 1) / block_entries};
+  // A block that cannot be read is passed over, but leaves it open whether the file has the blob.
+  Result<std::optional<BlobEntry>> otherwise;
+  const BlobIndex unread;
   for (uint64_t skipped = 0; !left.empty();) {
     const uint64_t middle = std::midpoint(left.begin, left.end);
     const Result<const BlobIndex*> block = block_of(file, blocks, middle + skipped);
-    PLUCK_TRY(block);
-    const std::vector<BlobEntry>& entries = (*block)->entries;
+    if (!block) {
+      otherwise = tl::unexpected(block.error());
+    }
+    const std::vector<BlobEntry>& entries = block.value_or(&unread)->entries;
     if (entries.empty() && middle + skipped + 1 < left.end) {
       ++skipped;
       continue;
@@ -68,7 +73,7 @@ Result<std::optional<BlobEntry>> OpenArchiveFiles::find(const RunVolumes::File& 
     }
     skipped = 0;
   }
-  return std::nullopt;
+  return otherwise;
 }
 
 }  // namespace pluck

@@ -1,9 +1,11 @@
 // Preloaded into `pluck archive`. It stops before its rename number $STOP_AT_RENAME, has no locks if
 // $NO_LOCKS is set, and changes a bit in each large write to a file whose path has $SPOIL in it.
+// It cannot read older files whose paths match $UNREADABLE, once it has read such files $READABLE times.
 // With $STOP_AT_FORK a program stops before it starts its first worker.
 // In an archiver, the one worker that removes the file $STOP_ONCE stops before it gives a file a name that
 // has $STOP_BEFORE in it, or if that is "volume", before it gives a volume its name.
 #include <dlfcn.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -40,11 +42,25 @@ void count_rename(const char* to) {
   }
 }
 
+/// Files are dated by a coarser clock.
+const auto started = std::chrono::file_clock::now() - std::chrono::milliseconds(20);
+
+std::string path_of(int file) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file));
+}
+
 bool is_spoiled(int file) {
   const char* part = std::getenv("SPOIL");
-  return part != nullptr &&
-         std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file)).native().find(part) !=
-             std::string::npos;
+  return part != nullptr && path_of(file).find(part) != std::string::npos;
+}
+
+bool is_unreadable(int file) {
+  static std::atomic<int> reads = 0;
+  const char* pattern = std::getenv("UNREADABLE");
+  const char* readable = std::getenv("READABLE");
+  return pattern != nullptr && fnmatch(pattern, path_of(file).c_str(), FNM_EXTMATCH) == 0 &&
+         std::filesystem::last_write_time("/proc/self/fd/" + std::to_string(file)) < started &&
+         (readable == nullptr || reads++ >= std::stoi(readable));
 }
 
 }  // namespace
@@ -73,6 +89,14 @@ extern "C" int flock(int file, int operation) {
     return -1;
   }
   return real<decltype(flock)>("flock")(file, operation);
+}
+
+extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  if (is_unreadable(file)) {
+    errno = EIO;
+    return -1;
+  }
+  return real<decltype(pread)>("pread")(file, bytes, size, offset);
 }
 
 extern "C" ssize_t write(int file, const void* bytes, size_t size) {
