@@ -71,12 +71,15 @@ SampleRange RingWriter::range_of(SampleIndex first, ByteView samples) const {
 }
 
 bool RingWriter::is_kept(SampleRange range, SampleCount count, HostTime now) {
-  return follow_rings() && !range.empty() && screen(range, count, now, {}, [] {}) == LinkClock::Verdict::kept;
+  return !range.empty() && screen(range, count, now, {}, [] {}) == LinkClock::Verdict::kept;
 }
 
 LinkClock::Verdict RingWriter::screen(SampleRange range, SampleCount count, HostTime now, Duration queued,
                                       absl::FunctionRef<void()> put_the_rest) {
   using enum LinkClock::Verdict;
+  if (!follow_rings(put_the_rest)) {
+    return unproven;
+  }
   const auto [verdict, doubt, lead] = clock_.judge(range, count, now, queued);
   if (verdict == proven) {
     put_the_rest();
@@ -145,9 +148,10 @@ void RingWriter::break_stream() {
   }
 }
 
-/// False while there are none.
-bool RingWriter::follow_rings() {
+/// False while there are none. What the old rings have kept stays out of the new, which have not judged it.
+bool RingWriter::follow_rings(absl::FunctionRef<void()> put_the_rest) {
   if (rings_ != nullptr && rings_->generation() != lease_.generation) {
+    put_the_rest();
     *this = RingWriter(*rings_, index_, holds_);
   }
   return !lease_.is_released;

@@ -51,6 +51,7 @@ class RingWriter {
 
   /// write() in two steps, for a source that undoes reordering. It screens each piece as it comes, and puts
   /// those that are `kept` in order. `put_the_rest` is called when all that it still has must be put.
+  /// While there are no rings, every piece is `unproven`.
   LinkClock::Verdict screen(SampleRange range, SampleCount count, HostTime now, Duration queued,
                             absl::FunctionRef<void()> put_the_rest);
   void put(SampleIndex first, ByteView samples, HostTime now);
@@ -72,7 +73,7 @@ class RingWriter {
   bool is_kept(SampleRange range, SampleCount count, HostTime now);
   void put(SampleRange range, HostTime now, Fill fill);
   SampleRange admit(SampleRange range, HostTime now);
-  bool follow_rings();
+  bool follow_rings(absl::FunctionRef<void()> put_the_rest);
   void count_passed(SampleRange range);
   void note_out_of_time(SampleRange range, Doubt doubt, Duration lead);
   void count_lost(SampleRange range);

@@ -129,6 +129,30 @@ TEST_F(RingWriterTest, TheHostsClockIsShiftedByTheClockOffset) {
   EXPECT_EQ(ring(0).written(), t0 + 64);
 }
 
+TEST_F(RingWriterTest, ASourceThatScreensAndPutsMovesToNewRings) {
+  CurrentRings current(layout);
+  current.replace({.memory = memory});
+  RingWriter writer(current, 0, nullptr);
+  const auto send = [&](int64_t begin, int64_t end) {
+    for (int64_t next = begin; next < end; next += 64) {
+      const SampleRange piece = at(next, next + 64);
+      const HostTime now = never_set(time_at(next + 64));
+      if (writer.screen(piece, {1, static_cast<uint64_t>(next)}, now, {}, [] {}) ==
+          LinkClock::Verdict::kept) {
+        writer.put(piece.begin, true_samples(config, LinkId{0}, piece), now);
+      }
+    }
+  };
+  send(0, 640);
+  current.replace({.memory = memory, .is_released = true});
+  send(640, 1280);
+  HeapRings fresh;
+  current.replace({.memory = fresh.memory});
+  send(1280, 1920);
+  EXPECT_EQ(ring(0).written(), t0 + 640);
+  EXPECT_EQ(fresh.readable(0, at(1600, 1920)), SampleSet{{at(1600, 1920)}});
+}
+
 RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
               (const std::vector<uint8_t>& lengths)) {
   HeapRings rings;
