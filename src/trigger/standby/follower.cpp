@@ -76,6 +76,13 @@ bool Follower::keeps_up(Instant now) const {
   return ledger_.current_at && now < *ledger_.current_at + longest_usual_lag;
 }
 
+const LogState* Follower::newest_state() const {
+  if (scan_ && stage_ != Stage::reading_head) {
+    return &target_.header.state;
+  }
+  return ledger_.head ? &ledger_.header.state : nullptr;
+}
+
 void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   stage_ = stage;
   const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {

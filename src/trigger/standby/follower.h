@@ -57,6 +57,8 @@ class Follower {
   /// Has the next advance_to() read the log afresh. Only once the last one has returned true.
   void forget() { ledger_ = {}; }
 
+  /// That of the newest page that has been read, or null. A ledger that is catching up has older ones.
+  const LogState* newest_state() const;
   const Ledger& ledger() const { return ledger_; }
   Ledger take_ledger() { return std::exchange(ledger_, {}); }
   /// Why the last attempt failed, if it did.

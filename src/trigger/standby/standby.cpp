@@ -288,8 +288,8 @@ std::optional<std::string> Standby::obstacle() const {
 
 TriggerStatus Standby::status() const {
   TriggerStatus status{.epoch = office_ ? office_->epoch : Epoch{0}, .activity = activity()};
-  if (follower_.ledger().head) {
-    status.state = follower_.ledger().header.state;
+  if (const LogState* const state = follower_.newest_state()) {
+    status.state = *state;
   }
   status.unknown_end = unknown_end();
   if (search_ && search_->has_page()) {
