@@ -4,6 +4,7 @@
 
 #include "core/wording.h"
 #include "format/dump_relay.h"
+#include "format/echo_message.h"
 #include "trigger/handover/candidacy.h"
 #include "trigger/handover/succession.h"
 #include "trigger/intake/reception.h"
@@ -129,7 +130,8 @@ class TriggerNode : public Machine {
       return true;
     }
     if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour, Probe,
-                 AskHandover>(message, [&](auto body) { answer(peer, body); })) {
+                 AskHandover>(message, [&](auto body) { answer(peer, body); }) ||
+        dispatch<Echo>(message, [&](Echo echo) { context_.world.send(peer, echo, {&message.payload, 1}); })) {
       return true;
     }
     if (is_serving()) {
@@ -323,6 +325,11 @@ class TriggerNode : public Machine {
           fmt::format("the note of host {} cannot be read or written, so it is no witness of the log; check "
                       "the owner of HOST.note in the cluster's folder, and the room on its disk",
                       some_of(hosts, 8)));
+    }
+    if (colleagues_.drops_large_packets()) {
+      report.alarms.emplace_back(
+          "small packets get through to the other trigger nodes, but large ones do not; look for a wrong MTU "
+          "on its host's port, or for many lost packets");
     }
     if (const auto names = leader_ ? leader_->shards().reached_by_detour() : std::vector<std::string_view>();
         !names.empty()) {

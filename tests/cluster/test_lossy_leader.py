@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.client import decision
 from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
@@ -27,6 +28,23 @@ def test_a_leader_that_loses_packets_gives_way(running, both_ways):
         )
         cluster.network.heal()
     cluster.check(refusals={"busy"})
+
+
+def test_a_leader_that_gets_no_large_packets_gives_way(running):
+    cluster = running(hosts=THREE_SERVERS, isolated=True)
+    leader = cluster.leader()
+    host = cluster.layout.host_of(leader)
+    client = cluster.client(timeout=15)
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    cluster.network.drop(cluster.network.others(host), [host], over_bytes=1000)
+    eventually(lambda: cluster.leader() != leader, "another leader", cluster.allow(6))
+    client.feed(*[decision(f"one of a large batch, {n}") for n in range(100)])
+    assert {outcome.result for outcome in client.finish()} == {"saved"}
+    eventually(lambda: "MTU" in str(cluster.alarms_of(leader)), "an alarm")
+    cluster.network.heal()
+    eventually(lambda: not cluster.alarms_of(leader), "the alarm to clear")
+    cluster.check()
 
 
 @open_bug(101, "a leader that loses packets holds triggers up", always_shows=False)

@@ -26,7 +26,9 @@ Colleagues::Colleagues(World& world, const Config& config, const Node& self) : w
       world_.keep_open(lines_.back().peer);
     }
     colleagues_.push_back({&node, node.host == self.host});
-    paths_.emplace_back();
+    if (Path& path = paths_.emplace_back(); node.host != self.host) {
+      path.large_packets.emplace(world, peer_of(node.id, Relay::most_clients + lines_to_other_hosts));
+    }
   }
 }
 
@@ -72,12 +74,31 @@ bool Colleagues::were_all_held_up_since(Instant then) const {
   return std::ranges::all_of(paths_, [then](const Path& path) { return path.hold_ups.has_one_since(then); });
 }
 
+bool Colleagues::drops_large_packets() const {
+  const auto any_where = [this](bool fails) {
+    return std::ranges::any_of(
+        paths_, [=](const Path& path) { return path.large_packets && path.large_packets->fails() == fails; });
+  };
+  return any_where(true) && !any_where(false);
+}
+
 bool Colleagues::owns(Peer peer) const {
-  return peer < first_accepted_peer && std::ranges::count(lines_, peer, &Line::peer) > 0;
+  return peer < first_accepted_peer &&
+         (std::ranges::count(lines_, peer, &Line::peer) > 0 ||
+          std::ranges::any_of(paths_, [=](const Path& path) { return path.has_echoes_on(peer); }));
+}
+
+LargePacketCheck* Colleagues::check_on(Peer peer) {
+  const auto found = std::ranges::find_if(paths_, [=](const Path& path) { return path.has_echoes_on(peer); });
+  return found == paths_.end() ? nullptr : &found->large_packets.value();
 }
 
 void Colleagues::on_close(Peer peer) {
-  std::ranges::find(lines_, peer, &Line::peer)->asked_at.reset();
+  if (LargePacketCheck* const check = check_on(peer)) {
+    check->on_close();
+  } else {
+    std::ranges::find(lines_, peer, &Line::peer)->asked_at.reset();
+  }
 }
 
 /// An answer that has waited for this node says nothing about the path.
@@ -98,6 +119,9 @@ void Colleagues::time_overtaken(size_t colleague, Instant asked_at) {
 
 bool Colleagues::on_message(Peer peer, const Message& message) {
   note_own_turn();
+  if (LargePacketCheck* const check = check_on(peer)) {
+    return check->on_message(message);
+  }
   Line& line = *std::ranges::find(lines_, peer, &Line::peer);
   const Duration wait = line.wait_until(world_.now());
   const std::optional<Instant> asked_at = std::exchange(line.asked_at, std::nullopt);
@@ -136,6 +160,15 @@ bool Colleagues::is_calm() const {
   });
 }
 
+void Colleagues::check_large_packets(size_t colleague) {
+  if (Path& path = paths_[colleague]; path.large_packets) {
+    path.large_packets->step(colleagues_[colleague].asked_at);
+    if (path.large_packets->fails()) {
+      path.hold_ups.note(HoldUps::most_for_one, last_turn_);
+    }
+  }
+}
+
 Instant Colleagues::step(absl::FunctionRef<Probe(const Node&)> probe_for) {
   note_own_turn();
   if (last_turn_ >= next_round_) {
@@ -148,6 +181,7 @@ Instant Colleagues::step(absl::FunctionRef<Probe(const Node&)> probe_for) {
     }
     const bool is_due = ++rounds_ % calm_rounds == 0 || !is_calm();
     for (size_t colleague = 0; colleague < colleagues_.size(); ++colleague) {
+      check_large_packets(colleague);
       if (const Probe next = probe_for(*colleagues_[colleague].node); is_due || next.offers_lead) {
         probe(colleague, next);
       }

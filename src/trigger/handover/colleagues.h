@@ -7,14 +7,16 @@
 #include "core/hold_ups.h"
 #include "format/handover_messages.h"
 #include "net/world.h"
+#include "trigger/handover/large_packet_check.h"
 
 namespace pluck {
 
 /// A trigger node's view of the other two, which it keeps probing.
 ///
 /// The probes also time the three paths between the nodes' hosts. Whatever holds up the leader's exchanges
-/// holds up these: packets that are lost either way, or a full port. One slow path may be
-/// the fault of either end, and two are that of the node where they meet.
+/// holds up these: packets that are lost either way, or a full port. A path that drops large packets counts
+/// as held up all the time. One slow path may be the fault of either end, and two are that of the node where
+/// they meet.
 class Colleagues {
  public:
   struct Colleague {
@@ -37,6 +39,8 @@ class Colleagues {
   /// The same, if the probes that are under way were answered now.
   Duration path_hold_ups_so_far() const;
   bool were_all_held_up_since(Instant then) const;
+  /// Whether there are paths to other hosts, and large packets are dropped on all of them.
+  bool drops_large_packets() const;
 
   bool owns(Peer peer) const;
   void on_close(Peer peer);
@@ -58,12 +62,17 @@ class Colleagues {
     HoldUps hold_ups;
     /// Since the last probe. Further probes in one silence tell of the same hold-up, and are not timed.
     bool has_answered = false;
+    std::optional<LargePacketCheck> large_packets;  ///< Only between two hosts.
+
+    bool has_echoes_on(Peer peer) const { return large_packets && large_packets->line() == peer; }
   };
 
   static Duration least_sum(std::span<const Path> paths, Instant now);
   bool is_calm() const;
   void time_overtaken(size_t colleague, Instant asked_at);
   void note_own_turn();
+  LargePacketCheck* check_on(Peer peer);
+  void check_large_packets(size_t colleague);
   void probe(size_t colleague, const Probe& probe);
 
   World& world_;

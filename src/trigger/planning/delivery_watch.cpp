@@ -1,5 +1,6 @@
 #include "trigger/planning/delivery_watch.h"
 
+#include "format/echo_message.h"
 #include "trigger/peers/builder_watch.h"
 #include "trigger/planning/retries.h"
 
@@ -14,13 +15,6 @@ constexpr uint32_t least_tries = 3;
 constexpr Duration longest_try = 1500ms;
 /// How often a node that is given up gets a job that may show it mended.
 constexpr Duration probe_interval = 250ms;
-/// That of a jumbo frame.
-constexpr size_t largest_packet = 9216;
-
-Bytes one_packet() {
-  static constexpr std::array<std::byte, largest_packet> packet{};
-  return {nullptr, packet};
-}
 
 }  // namespace
 

@@ -193,6 +193,19 @@ TEST_P(Scenario, TheLeadLeavesASlowMachineAndStaysAway) {
   EXPECT_EQ(trial.office().epoch, before + 1);
 }
 
+TEST_P(Scenario, TheLeadLeavesAHostThatDropsLargePackets) {
+  Trial& trial = begin();
+  trial.run_for(2s);
+  const Node& deaf = trial.leader();
+  const Epoch before = trial.office().epoch;
+  trial.faults.drop_large_packets(deaf.host, 1500, 1h);
+  trial.await("a hand-over", [&] { return trial.office().epoch > before; }, 2s);
+  trial.run_for(12s);
+  EXPECT_EQ(trial.office().epoch, before + 1);
+  EXPECT_NE(trial.leader().host, deaf.host);
+  EXPECT_EQ(answered(trial.submit(decision())).complete, true);
+}
+
 TEST_P(Scenario, TheLeadPassesOverAStandbyThatWouldBeAsSlow) {
   Trial& trial = begin();
   const Epoch before = trial.office().epoch;

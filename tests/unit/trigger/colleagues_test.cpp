@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "format/echo_message.h"
 #include "support/sim_config.h"
 #include "trigger/handover/slowness.h"
 
 namespace pluck {
 namespace {
 
-/// Keeps the probes until they are answered.
+/// Keeps the probes and echoes until they are answered.
 class Paths final : public World {
  public:
   Instant now() const override { return time; }
@@ -17,14 +18,14 @@ class Paths final : public World {
   void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }
   void close(Peer /*peer*/) override {}
-  void transmit(Peer peer, MessageKind /*kind*/, Bytes /*body*/,
-                std::span<const Bytes> /*payload*/) override {
-    probed.push_back(peer);
+  void transmit(Peer peer, MessageKind kind, Bytes /*body*/, std::span<const Bytes> /*payload*/) override {
+    (kind == Echo::kind ? echoed : probed).push_back(peer);
   }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }
 
   Instant time{1h};
   std::vector<Peer> probed;
+  std::vector<Peer> echoed;
 };
 
 TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
@@ -36,6 +37,9 @@ TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
       colleagues.step([](const Node& /*node*/) { return Probe{}; });
       for (; !is_cut && !paths.probed.empty(); paths.probed.pop_back()) {
         ASSERT_TRUE(colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{})}));
+      }
+      for (; !is_cut && !paths.echoed.empty(); paths.echoed.pop_back()) {
+        ASSERT_TRUE(colleagues.on_message(paths.echoed.back(), {Echo::kind, encode(Echo{})}));
       }
     }
   };
