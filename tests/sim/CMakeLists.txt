@@ -11,7 +11,8 @@ file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(test_sim ${scenarios})
 target_link_libraries(test_sim PRIVATE pluck_sim GTest::gmock GTest::gtest_main)
 
-# mutate.py relies on these seeds passing without a mutation.
+add_test(NAME mutator COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/mutator)
+
 set(shard_seeds 125)
 if(PLUCK_SANITIZE)
   set(shard_seeds 5)
