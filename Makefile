@@ -46,6 +46,7 @@ all: configure
 # The build's output is flushed first, or its write-back would hold up the syncs of the first tests.
 test: all
 	@scripts/install-packages python package test
+	@scripts/build-release >/dev/null
 	@sync --file-system $(BUILD)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
 	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m '($(MARKED)) and not heavy'
