@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "log/dumps.h"
+#include "log/unfinished.h"
 
 namespace pluck {
 namespace {
@@ -33,18 +34,12 @@ std::vector<ModuleId> modules_of(const Host& host) {
   return modules;
 }
 
-bool has_unsaved(const LogState& state) {
-  const uint64_t dumps = std::ranges::count(
-      state.dumps.open, state.run, [](const OpenDump& dump) { return run_of(dump.accepted.trigger); });
-  return (state.phase != RunPhase::stopped && state.counts.accepted > state.counts.saved + dumps) ||
-         !state.draining.empty() || has_unwritten_dump(state, state.run);
-}
-
 bool leader_has_unsaved(const Config& config) {
   const Result<ClusterStatus> status = Client::connect(config).and_then([](const auto& client) {
     return client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::trigger; });
   });
-  return status && status->leader && log_state(*status) != nullptr && has_unsaved(*log_state(*status));
+  return status && status->leader && log_state(*status) != nullptr &&
+         Unfinished(*log_state(*status)).needs_rings();
 }
 
 /// Until the windows of its dumps have ended.
@@ -115,7 +110,7 @@ class WindDown::Request final : public Machine {
     session_.ask_head([this](const Head& head) {
       if (const Duration rest = rest_of_dumps(head); rest > 0ns) {
         dumps_end_ = world_->now() + rest;
-        spdlog::warn("a dump needs the rings for another {:.0f} s", seconds(rest));
+        spdlog::warn("a dump needs the rings and the disks for another {:.0f} s", seconds(rest));
       }
       if (!stop_run_) {
         depart(head);
@@ -136,7 +131,7 @@ class WindDown::Request final : public Machine {
       }
       saved_ = all_accepted_by(before);
       session_.ask_head([this](const Head& after) {
-        saved_ = has_unsaved(after.state) ? saved_ : all_accepted_by(after);
+        saved_ = Unfinished(after.state).needs_rings() ? saved_ : all_accepted_by(after);
         draining_ = describe_draining(after.state);
         is_asking_ = false;
       });

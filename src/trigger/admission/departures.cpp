@@ -1,18 +1,8 @@
 #include "trigger/admission/departures.h"
 
+#include "log/unfinished.h"
+
 namespace pluck {
-namespace {
-
-bool dumps_need_rings_of(const LogState& state, std::span<const ModuleId> modules) {
-  return std::ranges::any_of(state.dumps.open, [modules](const OpenDump& dump) {
-    const auto is_its = [&](ModuleId module) {
-      return std::ranges::binary_search(dump.accepted.modules, module);
-    };
-    return !dump.written_at && std::ranges::any_of(modules, is_its);
-  });
-}
-
-}  // namespace
 
 void Departures::begin(Peer peer, uint64_t tag, const Depart& depart) {
   const LogState& state = log_.state();
@@ -40,8 +30,9 @@ void Departures::step() {
   }
   for (Departure& departure : departures_) {
     const Trigger* const oldest = unsaved_.first();
+    // A host without a dump's links may have the disks that it goes to, or the leader that holds those back.
     if (departure.tag && log_.has_reached(departure.mark) &&
-        !dumps_need_rings_of(log_.committed_state(), departure.modules) &&
+        Unfinished(log_.committed_state()).unwritten_dumps == 0 &&
         (oldest == nullptr || oldest->id > departure.last_accepted)) {
       context_.world.send(departure.peer, CommandDone{.tag = *departure.tag,
                                                       .commands = log_.committed_state().commands.count});

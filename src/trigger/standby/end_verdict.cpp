@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/wording.h"
+#include "log/unfinished.h"
 
 namespace pluck {
 namespace {
@@ -110,11 +111,11 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
          (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
-/// With every run stopped, only a command changes anything. A page beyond the furthest count of them cannot
+/// With nothing unfinished, only a command changes anything. A page beyond the furthest count of them cannot
 /// have been committed unless two nodes have acknowledged it.
 bool has_idle_tail(const PageHeader& newest, const Witness& furthest, const Surveys& surveys) {
   const LogState& state = newest.state;
-  if (state.ending != LogEnding::clean || state.phase != RunPhase::stopped || !state.draining.empty() ||
+  if (state.ending != LogEnding::clean || !Unfinished(state).empty() ||
       furthest.committed.place <= LogPlace{newest.epoch, newest.number} ||
       furthest.commands != state.commands.count || furthest.run != state.run ||
       furthest.committed.era != state.lineage.position({}).era || state.storage_nodes > surveys.size()) {
