@@ -1,13 +1,14 @@
 #include "monitor/archive_lag.h"
 
 #include "core/wording.h"
+#include "log/unfinished.h"
 #include "log/volumes.h"
 #include "monitor/trends.h"
 
 namespace pluck {
 
 std::string ArchiveLag::in_words() const {
-  std::string text = bytes == 0 && runs == 0 && volumes == 0
+  std::string text = bytes == 0 && runs == 0 && all_volumes() == 0
                          ? "nothing waits"
                          : fmt::format("{:.1f} MB of the last {:.0f} s wait", megabytes(bytes), seconds(age));
   if (runs > 0) {
@@ -19,7 +20,7 @@ std::string ArchiveLag::in_words() const {
 nlohmann::ordered_json ArchiveLag::json() const {
   return {{"lag_s", seconds(age)},
           {"waiting_bytes", bytes},
-          {"waiting_volumes", volumes},
+          {"waiting_volumes", all_volumes()},
           {"waiting_runs", runs},
           {"free_bytes", room}};
 }
@@ -30,14 +31,10 @@ std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config&
     return std::nullopt;
   }
   ArchiveLag lag{.runs = length_of(uncut_runs(*state))};
-  for (const LoggedVolume& volume : state->volumes.waiting) {
-    lag.volumes += volume.is_cut() ? 1 : 0;
+  for (const Unfinished unfinished(*state); const LoggedVolume& volume : unfinished.volumes) {
+    (is_dump_volume(number_of(volume.id)) ? lag.dump_volumes : lag.volumes) += volume.is_cut() ? 1 : 0;
     lag.bytes += volume.bytes;
     lag.age = std::max<Duration>(lag.age, status.during.end + state->run_clock_lead - volume.opened_at);
-  }
-  // A dump takes as long as it takes, and holds up no other volume.
-  for (const LoggedVolume& volume : state->volumes.dumps) {
-    lag.bytes += volume.bytes;
   }
   for (const Node& node : config.nodes_of(Role::archiver)) {
     const Report report = status.reports.at(node.id.value).value_or(Report{});

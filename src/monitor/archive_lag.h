@@ -10,14 +10,16 @@ namespace pluck {
 
 /// What the archivers still have to do.
 struct ArchiveLag {
-  uint64_t volumes = 0;            ///< Those that take no more triggers.
-  uint64_t runs = 0;               ///< Earlier ones that were never cut. The next two leave them out.
-  uint64_t bytes = 0;              ///< With those of the open volume.
-  Duration age{};                  ///< Of the oldest volume.
-  uint64_t fit = 0;                ///< The archivers that can use both folders.
-  std::optional<double> room;      ///< In the folder that has less.
+  uint64_t volumes = 0;        ///< Those that take no more triggers.
+  size_t dump_volumes = 0;     ///< Apart from those, since a dump takes long, and holds up no other volume.
+  uint64_t runs = 0;           ///< Earlier ones that were never cut. The next two leave them out.
+  uint64_t bytes = 0;          ///< With those of the open volume.
+  Duration age{};              ///< Of the oldest volume.
+  uint64_t fit = 0;            ///< The archivers that can use both folders.
+  std::optional<double> room;  ///< In the folder that has less.
   bool awaits_third_node = false;  ///< Whether archived packs stay since too few storage nodes answer.
 
+  size_t all_volumes() const { return volumes + dump_volumes; }
   std::string in_words() const;
   nlohmann::ordered_json json() const;
 };

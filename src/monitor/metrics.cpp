@@ -182,7 +182,7 @@ void add_dumps(Families& out, const ClusterStatus& status) {
 void add_archive(Families& out, const ArchiveLag& lag) {
   out.add("archive_lag_seconds", "The age of the oldest volume that is not archived.", seconds(lag.age));
   out.add("archive_waiting_bytes", "The size of the volumes that are not archived.", lag.bytes);
-  out.add("archive_waiting_volumes", "Those of them that take no more triggers.", lag.volumes);
+  out.add("archive_waiting_volumes", "Those of them that take no more triggers.", lag.all_volumes());
   out.add("archive_waiting_runs", "Earlier runs that are not archived.", lag.runs);
 }
 

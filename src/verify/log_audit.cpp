@@ -201,6 +201,9 @@ void LogAudit::check_totals() {
   }
   RangeSet<uint64_t> accepted;
   accepted.add({1, last_accepted_ + 1});
+  if (const RangeSet<uint64_t> dumps = run_.open_dumps - saved_; !dumps.empty()) {
+    report_.faults.add(not_saved_yet(dumps));
+  }
   const RangeSet<uint64_t> unsaved = accepted - saved_ - run_.open_dumps;
   for (const Range<uint64_t> range : unsaved.ranges) {
     report_.faults.add(range.size() == 1
