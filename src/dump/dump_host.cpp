@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "dump/share_gaps.h"
+
 namespace pluck {
 namespace {
 
@@ -65,28 +67,15 @@ std::optional<SamplesByLink> DumpHost::wanted_by(const DumpOrder& order) const {
   return is_own || !order.has_rings ? std::optional(std::move(wanted)) : std::nullopt;
 }
 
-StandingShare DumpHost::recall(const DumpOrder& order, const SamplesByLink& wanted) const {
+/// Orders name all of a node's open shares. So one that this memory has never been given, although it has had
+/// orders in this era, is younger than it, and has no manifests yet. Of any other, only a search can tell.
+StandingShare DumpHost::recall(const DumpOrder& order, bool was_led) const {
   if (!order.has_rings) {
     return {order.share};
   }
   const auto known = std::ranges::find(dropped_, order.share, &StandingShare::name);
-  return known != dropped_.end() ? *known : StandingShare{order.share, synced_before(wanted)};
-}
-
-/// A share that this memory does not know has no manifests if all its windows began in its time. Nor are any
-/// worth a search while the rings have the beginning.
-std::optional<uint32_t> DumpHost::synced_before(const SamplesByLink& wanted) const {
-  SampleIndex beginning{INT64_MAX};
-  for (const auto& [link, samples] : wanted.sets()) {
-    beginning = std::min(beginning, samples.ranges.front().begin);
-  }
-  const bool is_new = std::ranges::any_of(wanted.sets(), [&](const auto& entry) {
-    const Ring ring = tools_.source.ring_of(entry.first);
-    const SampleIndex oldest = std::max(ring.started(), ring.written() - ring.slots() * frame_samples);
-    const SampleIndex led = std::max(ring.started(), tools_.config.detector.sample_from(led_since_.value()));
-    return ring.started() > SampleIndex{0} && std::min(oldest, led) <= beginning;
-  });
-  return is_new ? std::optional(0U) : std::nullopt;
+  return known != dropped_.end() ? *known
+                                 : StandingShare{order.share, was_led ? std::optional(0U) : std::nullopt};
 }
 
 bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
@@ -105,7 +94,8 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
   }
   has_changed_ = has_changed_ || orders.as_of.place.epoch != as_of_.place.epoch ||
                  orders.as_of.era != as_of_.era || orders.retired != stores_.retired();
-  if (!led_since_ || orders.as_of.era != as_of_.era) {
+  const bool was_led = led_since_ && orders.as_of.era == as_of_.era;
+  if (!was_led) {
     led_since_ = world_.clock();
   }
   as_of_ = orders.as_of;
@@ -121,10 +111,10 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
         known != before.end()) {
       shares_.splice(shares_.end(), before, known);
     } else {
-      add_share(recall(order, samples));
+      add_share(recall(order, was_led));
       std::erase_if(dropped_, [&](const StandingShare& share) { return share.name == order.share; });
     }
-    shares_.back().second.order({std::move(samples), order.has_rings, order.most_gaps},
+    shares_.back().second.order({std::move(samples), order.has_rings, order.most_gaps, order.windows},
                                 std::clamp(order.ends_in, -longest_wait, longest_wait));
   }
   for (const auto& [name, share] : before) {
@@ -154,8 +144,7 @@ void DumpHost::secure() {
       standing.shares.push_back(
           {name, share.synced(), share.unwritten().stretches(), share.clock().schedule()});
     }
-    const SamplesByLink claimed = share.clock().worth_claiming(share.unwritten());
-    for (const auto& [link, samples] : claimed.sets()) {
+    for (const auto& [link, samples] : share.claimed().sets()) {
       claims[tools_.config.detector.module_of(link)].add(samples);
     }
   }
@@ -168,6 +157,7 @@ DumpReports DumpHost::reports() const {
   for (const auto& [name, share] : shares_) {
     reports.shares.emplace_back(share.report()).is_secured = is_secured_;
   }
+  fit_in_one_message(reports.shares);
   return reports;
 }
 

@@ -29,8 +29,7 @@ class DumpHost {
   using Shares = std::list<std::pair<const ShareName, DumpShare>>;
 
   std::optional<SamplesByLink> wanted_by(const DumpOrder& order) const;
-  StandingShare recall(const DumpOrder& order, const SamplesByLink& wanted) const;
-  std::optional<uint32_t> synced_before(const SamplesByLink& wanted) const;
+  StandingShare recall(const DumpOrder& order, bool was_led) const;
   DumpShare& add_share(const StandingShare& share);
   void secure();
   DumpReports reports() const;

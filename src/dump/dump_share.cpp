@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "dump/share_gaps.h"
+
 namespace pluck {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Duration slow_census = 400ms;
 /// Copies that have not advanced for this long may be on other nodes, or lost.
 constexpr Duration standstill = 1s;
 constexpr Duration trouble_after = 10s;
-/// How long a search waits for the nodes that hold a manifest only after a fault.
-constexpr Duration search_patience = 10s;
 
 uint64_t count_of(const RangeSet<BlobId>& blobs) {
   uint64_t count = 0;
@@ -20,22 +20,6 @@ uint64_t count_of(const RangeSet<BlobId>& blobs) {
     count += names.end.serial - names.begin.serial;
   }
   return count;
-}
-
-void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const DumpShare::Terms& terms) {
-  for (const Gap& gap : gaps) {
-    if (const auto wanted = terms.wanted.sets().find(gap.link); wanted != terms.wanted.sets().end()) {
-      const SampleSet parts = SampleSet{{gap.range}} & wanted->second;
-      for (const SampleRange part : parts.ranges) {
-        contents.gaps.push_back({gap.link, part, gap.reason});
-      }
-    }
-  }
-  merge_gaps(contents.gaps);
-  if (contents.gaps.size() > terms.most_gaps) {
-    contents.gaps.resize(terms.most_gaps);
-    contents.has_more_gaps = true;
-  }
 }
 
 }  // namespace
@@ -49,7 +33,7 @@ DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
       writer_(std::in_place, tools, census_, clock_, name_, ManifestChain{}, known.synced.value_or(0)),
       copied_at_(began_) {
   if (known.synced != 0U) {
-    search_ = {known.synced, SamplesByLink(known.unwritten), tools.world.clock()};
+    search_ = {SamplesByLink(known.unwritten), tools.world.clock()};
   } else {
     synced_ = 0;
   }
@@ -93,10 +77,18 @@ void DumpShare::follow_writer() {
   if (!search_ && followed_head_) {
     synced_ = DumpSeries::count_of(*followed_head_) + 1;
   }
+  follow_links();
   has_changed_ = true;
   copied_at_ = tools_.world.now();
   contents_.reset();
   walk_.reset();
+}
+
+/// A link may return to the times that it has leapt over.
+void DumpShare::follow_links() {
+  SamplesByLink claimed = clock_.worth_claiming(unwritten_);
+  has_changed_ = has_changed_ || claimed != claimed_;
+  claimed_ = std::move(claimed);
 }
 
 Instant DumpShare::step() {
@@ -114,6 +106,7 @@ Instant DumpShare::step() {
 
 void DumpShare::review() {
   writer_->blobs().review();
+  follow_links();
   if (search_) {
     search();
   }
@@ -144,29 +137,19 @@ void DumpShare::search() {
       read(id, [this](const Head& head) {
         if (search_ && writer_->join(head)) {
           search_->joined.insert(head.blob.id);
-          search_->found = std::max(search_->found, DumpSeries::count_of(head.blob.id) + 1);
         }
       });
       return;
     }
   }
-  if (!has_searched_enough()) {
-    if (!is_covered()) {
+  if (census_.first_unaccounted()) {
+    if (!(terms_.wanted - unwritten_ - writer_->chain().covered()).empty()) {
       census_.widen();
     }
   } else if (!writer_->chain().awaits_joining()) {
     search_.reset();
     follow_writer();
   }
-}
-
-bool DumpShare::has_searched_enough() const {
-  if (census_.are_all_accounted_for() || (search_->expected && search_->found >= search_->expected)) {
-    return true;
-  }
-  const DumpPlace place = tools_.stores.place();
-  return terms_.has_rings && census_.is_accounted_for(place.first) &&
-         census_.is_accounted_for(place.second) && tools_.world.now() - began_ > search_patience;
 }
 
 void DumpShare::watch_copies() {
@@ -215,12 +198,16 @@ void DumpShare::list_contents() {
     merge_gaps(contents->gaps);
     contents_ = std::move(*contents);
   };
-  walk_ = {.visit = [this, contents](const BlobRef& /*blob*/,
-                                     const DumpManifest& each) { add_gaps(*contents, each.gaps, terms_); },
+  walk_ = {.visit =
+               [this, contents](const BlobRef& /*blob*/, const DumpManifest& each) {
+                 add_gaps(*contents, each.gaps, terms_.wanted);
+                 shorten_gaps(*contents, terms_.most_gaps, terms_.windows);
+               },
            .on_end = on_end};
   if (const std::optional<Head>& head = writer_->chain().head()) {
     contents->manifests = {head->manifest.as_head(head->blob),
                            head->manifest.as_head(writer_->chain().twin().value())};
+    contents->stored_bytes = head->manifest.stored_bytes;
     for (const EarlierManifest& earlier : head->manifest.earlier) {
       if (earlier.has_gaps) {
         walk_->left.push_back(earlier.blob);
@@ -260,8 +247,10 @@ ShareReport DumpShare::report() const {
   if (!writer_->is_idle()) {
     report.trouble = tools_.stores.is_stuck() ? "no storage node takes it" : "";
   } else if (search_ && !is_covered()) {
-    report.trouble =
-        now - began_ > standstill ? "a storage node that may have some of it does not answer" : "";
+    if (const std::optional<StorageId> node = census_.first_unaccounted();
+        node && now - began_ > standstill) {
+      report.trouble = fmt::format("storage-{} may have some of it, and does not answer", *node);
+    }
   } else if (single == 0) {
     report.contents = contents_;
   } else if (now - copied_at_ > trouble_after) {

@@ -11,7 +11,8 @@ namespace pluck {
 ///
 /// A ShareWriter begins at once with what the rings have. Older samples may be in an earlier writer's
 /// manifests, and must not be listed as gaps, so they wait until those have been searched for and joined to
-/// the chain.
+/// the chain. Only the word of every storage node shows that there are no more (S2), so no time ends a
+/// search.
 ///
 /// Then it watches the storage nodes make the second copies. If blobs are lost for good meanwhile, it builds
 /// a chain without them and starts a writer on that, which lists their samples as gaps.
@@ -23,6 +24,7 @@ class DumpShare {
     SamplesByLink wanted;
     bool has_rings = true;
     uint32_t most_gaps = 0;
+    std::vector<LinkStretch> windows;
 
     friend bool operator==(const Terms&, const Terms&) = default;
   };
@@ -31,6 +33,8 @@ class DumpShare {
 
   /// The samples that the rings must still give.
   const SamplesByLink& unwritten() const { return unwritten_; }
+  /// As much of those as is worth a claim.
+  const SamplesByLink& claimed() const { return claimed_; }
   /// How many manifests there are, if that is known. None of them has any of unwritten().
   std::optional<uint32_t> synced() const { return synced_; }
   const ShareClock& clock() const { return clock_; }
@@ -49,19 +53,17 @@ class DumpShare {
   };
 
   struct Search {
-    std::optional<uint32_t> expected;  ///< How many manifests.
     SamplesByLink unwritten;
     DetectorTime began;
-    uint32_t found = 0;
     std::set<BlobId> joined;
   };
 
   void review();
   void search();
-  bool has_searched_enough() const;
   SamplesByLink to_write() const;
   bool is_covered() const;
   void follow_writer();
+  void follow_links();
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
@@ -75,6 +77,7 @@ class DumpShare {
   Instant began_;
   ShareClock clock_;
   SamplesByLink unwritten_;
+  SamplesByLink claimed_;
   bool has_changed_ = true;
 
   ShareCensus census_;

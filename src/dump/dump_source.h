@@ -21,6 +21,9 @@ class DumpSource {
   /// Copies the samples that are there to `out`, and appends the others to `gaps`. Returns the end of the
   /// copy.
   virtual std::byte* read(LinkId link, SampleRange range, std::byte* out, std::vector<Gap>& gaps) = 0;
+  /// The gap that the range begins with, if the node has nothing of its first frame. Unlike read(), it takes
+  /// no longer for a longer gap.
+  virtual std::optional<Gap> leading_gap(LinkId link, SampleRange range) = 0;
   /// As in Kept.
   virtual SampleSet repeated() const = 0;
   /// Has these kept in place of those before, in whatever room the leader's claims leave in the hold areas.

@@ -43,10 +43,16 @@ bool DumpStores::is_stuck() const {
   return failing_since_ != never && world_.now() - failing_since_ > stuck_after;
 }
 
+bool DumpStores::is_fit(StorageId node) const {
+  const auto failure = failures_.find(node);
+  return !is_retired(node) && (failure == failures_.end() || (!failure->second.is_on_trial &&
+                                                              world_.now() >= failure->second.shunned_until));
+}
+
 std::optional<StorageId> DumpStores::third_node(const BlobRef& blob) const {
   for (uint32_t step = 1; step < size(); ++step) {
     if (const StorageId node{(blob.second_copy.value + step) % size()};
-        !is_retired(node) && !failures_.contains(node) && domain_of(node) != domain_of(blob.first_copy) &&
+        is_fit(node) && domain_of(node) != domain_of(blob.first_copy) &&
         domain_of(node) != domain_of(blob.second_copy)) {
       return node;
     }
@@ -58,12 +64,6 @@ std::optional<StorageId> DumpStores::choose(const Blob& blob) {
   if (const std::optional<StorageId> third = blob.twin_of ? third_node(*blob.twin_of) : std::nullopt) {
     return third;
   }
-  const auto is_fit = [this](StorageId node) {
-    const auto failure = failures_.find(node);
-    return !is_retired(node) &&
-           (failure == failures_.end() ||
-            (!failure->second.is_on_trial && world_.now() >= failure->second.shunned_until));
-  };
   if (is_fit(place().first)) {
     return place().first;
   }

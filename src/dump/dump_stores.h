@@ -61,6 +61,7 @@ class DumpStores {
   };
 
   StorageCalls& line_of(Peer peer) { return writes_.owns(peer) ? writes_ : questions_; }
+  bool is_fit(StorageId node) const;
   std::optional<StorageId> choose(const Blob& blob);
   std::optional<StorageId> third_node(const BlobRef& blob) const;
   void send(StorageId node, Put put);

@@ -11,10 +11,10 @@ constexpr size_t most_again = 4;
 void FreshBlobs::put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, Source source, Done done,
                      const std::optional<BlobRef>& twin_of) {
   tools_.stores.put({id, label_, std::move(parts), sum, twin_of}, alive_,
-                    [this, source = std::move(source), done = std::move(done)](const BlobRef& blob) {
+                    [this, twin_of, source = std::move(source), done = std::move(done)](const BlobRef& blob) {
                       synced_at_ = tools_.world.now();
                       census_.include(blob.first_copy);
-                      fresh_.push_back({blob, source, synced_at_});
+                      fresh_.push_back({blob, source, synced_at_, twin_of});
                       done(blob);
                     });
 }
@@ -35,10 +35,13 @@ void FreshBlobs::review() {
 
 void FreshBlobs::store_again(const Fresh& fresh) {
   const auto store = [this, fresh](std::vector<Bytes> parts) {
-    put(fresh.blob.id, std::move(parts), fresh.blob.checksum, fresh.source, [this](const BlobRef& /*blob*/) {
-      --again_;
-      review();
-    });
+    put(
+        fresh.blob.id, std::move(parts), fresh.blob.checksum, fresh.source,
+        [this](const BlobRef& /*blob*/) {
+          --again_;
+          review();
+        },
+        fresh.twin_of);
   };
   const auto* stretch = std::get_if<LinkStretch>(&fresh.source);
   if (stretch == nullptr) {

@@ -31,6 +31,7 @@ class FreshBlobs {
     BlobRef blob;
     Source source;
     Instant synced_at;
+    std::optional<BlobRef> twin_of;
   };
 
   void store_again(const Fresh& fresh);

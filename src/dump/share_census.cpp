@@ -68,7 +68,7 @@ RangeSet<BlobId> ShareCensus::with_two_copies() const {
 }
 
 RangeSet<BlobId> ShareCensus::lost(const RangeSet<BlobId>& blobs, Instant since) const {
-  if (!are_all_accounted_for()) {
+  if (first_unaccounted()) {
     return {};
   }
   RangeSet<BlobId> unseen = blobs;
@@ -109,15 +109,15 @@ std::vector<BlobId> ShareCensus::heads() const {
   return heads;
 }
 
-bool ShareCensus::is_accounted_for(StorageId node) const {
-  const auto found = nodes_.find(node);
-  return stores_.is_gone(node) ||
-         (found != nodes_.end() && found->second.last && found->second.last->held.is_sure);
-}
-
-bool ShareCensus::are_all_accounted_for() const {
-  return std::ranges::all_of(std::views::iota(0U, stores_.size()),
-                             [this](uint32_t node) { return is_accounted_for(StorageId{node}); });
+std::optional<StorageId> ShareCensus::first_unaccounted() const {
+  for (StorageId node; node.value < stores_.size(); ++node) {
+    const auto found = nodes_.find(node);
+    const bool is_sure = found != nodes_.end() && found->second.last && found->second.last->held.is_sure;
+    if (!is_sure && !stores_.is_gone(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
 }
 
 void ShareCensus::read_manifest(const BlobId& id, const ManifestCallback& done) {

@@ -27,9 +27,8 @@ class ShareCensus {
   bool misses(const BlobRef& blob, Instant synced_at) const;
   /// The last of each unbroken series of manifests on any node, the highest count first.
   std::vector<BlobId> heads() const;
-  /// Whether the node's last answer was sure, or it is gone.
-  bool is_accounted_for(StorageId node) const;
-  bool are_all_accounted_for() const;
+  /// A node that is not gone, and whose last answer was not sure.
+  std::optional<StorageId> first_unaccounted() const;
 
   using ManifestCallback = std::function<void(std::optional<std::pair<BlobRef, DumpManifest>>)>;
   /// Tries one of the nodes that have shown it. It fails inside the call if there is none.

@@ -35,12 +35,11 @@ void ShareClock::look() {
 }
 
 /// A link that is behind, and that the node has not given up, is waited for as long as a trigger would wait.
-std::optional<SampleRange> ShareClock::first_settled(LinkId link, const SampleSet& samples,
-                                                     int64_t slice_samples) const {
+ShareClock::Settlement ShareClock::settlement(LinkId link) const {
   const Config& config = tools_.config;
   const Ring ring = tools_.source.ring_of(link);
   if (!ring.is_open()) {
-    return std::nullopt;
+    return {};
   }
   const auto passed_for = [&](Duration wait) {
     return config.detector.sample_from(std::max(passed_ - wait, DetectorTime{}));
@@ -50,6 +49,12 @@ std::optional<SampleRange> ShareClock::first_settled(LinkId link, const SampleSe
                  passed_for(config.link_wait));
   auto [settled, written] = ring.course();
   settled.add({SampleIndex{0}, overdue});
+  return {std::move(settled), written, overdue};
+}
+
+std::optional<SampleRange> ShareClock::first_settled(LinkId link, const SampleSet& samples,
+                                                     int64_t slice_samples) const {
+  const auto [settled, written, overdue] = settlement(link);
   for (const SampleSet parts = samples & settled; const SampleRange part : parts.ranges) {
     const SampleIndex slice_end{(part.begin.value / slice_samples + 1) * slice_samples};
     const bool grows = (part.end == written || part.end == overdue) && samples.contains(part.end);

@@ -31,7 +31,9 @@ class ShareClock {
   /// Reads the witnesses.
   void look();
 
-  /// The first part of `samples` that is settled as of the last look, and that lies within one slice. A part
+  /// As of the last look.
+  SampleSet settled(LinkId link) const { return settlement(link).samples; }
+  /// The first part of `samples` that is settled, and that lies within one slice. A part
   /// that is still growing is left until it fills its slice.
   std::optional<SampleRange> first_settled(LinkId link, const SampleSet& samples,
                                            int64_t slice_samples) const;
@@ -46,6 +48,14 @@ class ShareClock {
     Instant since;
     bool has_moved = false;
   };
+
+  struct Settlement {
+    SampleSet samples;
+    SampleIndex written;  ///< They grow here and at the next.
+    SampleIndex overdue;
+  };
+
+  Settlement settlement(LinkId link) const;
 
   DumpTools tools_;
   ShareSchedule schedule_;

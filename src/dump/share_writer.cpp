@@ -57,6 +57,32 @@ bool ShareWriter::is_idle() const {
          !chain_.needs_manifest();
 }
 
+/// A window may begin long before the rings. Slice by slice, that part would outlast the samples behind it.
+void ShareWriter::list_what_is_gone() {
+  const Config& config = tools_.config;
+  const SampleIndex oldest =
+      config.detector.sample_from(std::max(tools_.source.clock() - config.ring_length(), DetectorTime{}));
+  std::vector<Gap> gaps;
+  for (const auto& [link, set] : to_do_.sets()) {
+    if (oldest - set.ranges.front().begin <= slice_samples_) {
+      continue;
+    }
+    for (const SampleSet parts = set & clock_.settled(link); SampleRange part : parts.ranges) {
+      part.end = std::min(part.end, oldest);
+      for (std::optional<Gap> gap;
+           part.size() > slice_samples_ && (gap = tools_.source.leading_gap(link, part));
+           part.begin = gap->range.end) {
+        gaps.push_back(*gap);
+      }
+    }
+  }
+  for (const Gap& gap : gaps) {
+    const LinkStretch stretch{{{{gap.link, gap.link + 1}}}, gap.range};
+    to_do_.remove(stretch);
+    finish(stretch, std::nullopt, {&gap, 1});
+  }
+}
+
 std::optional<LinkStretch> ShareWriter::oldest_ready() const {
   const int64_t most_samples = most_pack_samples(tools_.config.detector);
   std::optional<LinkStretch> oldest;
@@ -82,6 +108,7 @@ Instant ShareWriter::step() {
   const Instant now = tools_.world.now();
   if (now >= next_look_ && !to_do_.empty()) {
     clock_.look();
+    list_what_is_gone();
   }
   while (now >= next_look_ && in_hand_.size() < most_in_hand && tools_.packer.has_room() &&
          !chain_.is_full()) {

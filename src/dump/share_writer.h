@@ -34,6 +34,7 @@ class ShareWriter {
   FreshBlobs& blobs() { return blobs_; }
 
  private:
+  void list_what_is_gone();
   std::optional<LinkStretch> oldest_ready() const;
   Duration time_for(const LinkStretch& stretch) const;
   void begin(const LinkStretch& stretch);

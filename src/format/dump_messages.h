@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/dump.h"
+#include "format/dump_manifest.h"
 #include "format/message.h"
 #include "format/pack.h"
 #include "format/volume.h"
@@ -28,6 +29,11 @@ struct DumpOrder {
   bool has_rings = true;
   Duration ends_in{};      ///< Until the last wanted sample is due, by detector time. It may be negative.
   uint32_t most_gaps = 0;  ///< For ShareContents::gaps.
+
+  Since<5> version_5;
+  /// Each dump's part of `wanted`. If one has any gap, ShareContents::gaps lists one, even beyond
+  /// `most_gaps`.
+  std::vector<LinkStretch> windows;
 };
 
 /// From the leader, ten times a second while a node has orders and else once. It is answered at once with
@@ -49,6 +55,9 @@ struct ShareContents {
   std::vector<ManifestRef> manifests;
   std::vector<Gap> gaps;
   bool has_more_gaps = false;  ///< Those that were left out are listed in the manifests.
+
+  Since<5> version_5;
+  uint64_t stored_bytes = 0;  ///< As in DumpManifest.
 };
 
 struct ShareReport {
@@ -59,7 +68,8 @@ struct ShareReport {
   uint64_t copied_bytes = 0;
   std::string trouble;
   bool is_written = false;  ///< The rings are needed no more, and a power cut would cost nothing.
-  std::optional<ShareContents> contents;  ///< Once that is true, and for as long as it is.
+  /// Once that is true, and for as long as it is, unless earlier volumes' gaps fill the message.
+  std::optional<ShareContents> contents;
 };
 
 /// It speaks of the orders just as the message that it answers gave them.

@@ -40,6 +40,13 @@ FrameBits HoldArea::samples_in(FrameIndex frame) {
   return found == slot_of_.end() ? 0 : stamp_of(found->second).present(frame);
 }
 
+SampleIndex HoldArea::end_of_absence(SampleRange range) {
+  adopt_all();
+  const auto next = slot_of_.lower_bound(frame_of(range.begin));
+  return next == slot_of_.end() ? range.end
+                                : std::clamp(samples_of(next->first).begin, range.begin, range.end);
+}
+
 LinkView HoldArea::view(const Ring& ring, SampleRange range) {
   PLUCK_CHECK(!range.empty());
   adopt_all();

@@ -27,6 +27,8 @@ class HoldArea {
   std::optional<int64_t> copy(SampleRange part, std::byte* out);
   /// Those of the frame that are held.
   FrameBits samples_in(FrameIndex frame);
+  /// The first sample of the range whose frame is held, or else its end.
+  SampleIndex end_of_absence(SampleRange range);
 
   /// With the frames of the range that are held now.
   LinkView view(const Ring& ring, SampleRange range);

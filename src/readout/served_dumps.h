@@ -22,6 +22,9 @@ class ServedDumps final : public DumpSource {
   std::byte* read(LinkId link, SampleRange range, std::byte* out, std::vector<Gap>& gaps) override {
     return find(link).read(range, out, gaps);
   }
+  std::optional<Gap> leading_gap(LinkId link, SampleRange range) override {
+    return find(link).leading_gap(range);
+  }
   SampleSet repeated() const override { return mark_.repeated(); }
   void claim(std::map<ModuleId, SampleSet> samples) override {
     if (claims_.claim_for_dumps(std::move(samples))) {

@@ -74,6 +74,19 @@ std::byte* ServedLink::read(SampleRange range, std::byte* out, std::vector<Gap>&
   return out;
 }
 
+/// The hold area is asked again, since the ring's writer may have moved a frame there meanwhile.
+std::optional<Gap> ServedLink::leading_gap(SampleRange range) {
+  const SampleIndex written = ring.written();
+  range.end =
+      hold.end_of_absence({range.begin, range.begin < written ? std::min(range.end, written) : range.end});
+  range.end = ring.end_of_absence(range);
+  range.end = hold.end_of_absence(range);
+  if (range.empty()) {
+    return std::nullopt;
+  }
+  return Gap{id, range, range.begin < written ? ring.why_missing(range.begin) : GapReason::not_arrived};
+}
+
 ServedLinks::ServedLinks(const Config& config, const RingLayout& rings, Memory ring_memory,
                          const HoldLayout& holds, Memory hold_memory)
     : geometry_(config.detector) {

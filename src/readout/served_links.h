@@ -22,6 +22,8 @@ struct ServedLink {
   /// Copies the samples that are there to `out`, which has room for the whole range, and appends the others
   /// to `gaps`. Returns the end of what it copied.
   std::byte* read(SampleRange range, std::byte* out, std::vector<Gap>& gaps);
+  /// As in DumpSource.
+  std::optional<Gap> leading_gap(SampleRange range);
 };
 
 struct ServedModule {

@@ -75,6 +75,33 @@ GapReason Ring::why_missing(SampleIndex sample) const {
                                                                   : GapReason::link_gap;
 }
 
+SampleIndex Ring::end_of_absence(SampleRange range) const {
+  if (const FrameIndex first = frame_of(range.begin);
+      range.empty() || slot_of(first).load_stamp().frame == first) {
+    return range.begin;
+  }
+  const auto stop_at = [&](SampleIndex sample) {
+    range.end = sample > range.begin ? std::min(range.end, sample) : range.end;
+  };
+  // Wherever why_missing() may change its answer.
+  const auto [used, newest] = course();
+  stop_at(started());
+  stop_at(SampleIndex{lost_before_->load()});
+  stop_at(start_of_frame(newest + (frame_samples - 1)) - slots_ * frame_samples);
+  for (const SampleRange stretch : used.ranges) {
+    stop_at(stretch.begin);
+    stop_at(stretch.end);
+  }
+  // After a leap or an outage of the link, a frame of any age may be left.
+  for (int64_t place = 0; place < slots_; ++place) {
+    const SampleRange samples = samples_of(slot_at(FrameIndex{place}, 0).load_stamp().frame);
+    if (samples.overlaps(range)) {
+      range.end = std::max(range.begin, samples.begin);
+    }
+  }
+  return range.end;
+}
+
 /// The writer changes only the version that does not count, so a copy is whole unless the count has moved.
 std::optional<WriterHistory::Version> Ring::history() const {
   const int64_t version = history_->version.load();

@@ -78,6 +78,10 @@ class Ring {
   /// Why copy() did not find a sample that written() had passed before the copy began.
   GapReason why_missing(SampleIndex sample) const;
 
+  /// How far from the range's beginning the ring has no frame, for one and the same reason. It may look at
+  /// every slot.
+  SampleIndex end_of_absence(SampleRange range) const;
+
   struct Course {
     SampleSet used;  ///< The timestamps that it has written or lost, but not those that it has leapt over.
     SampleIndex written;

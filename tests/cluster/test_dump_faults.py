@@ -5,8 +5,9 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
 from harness.disks import ImageDisk, keep_mounts_private
-from harness.histories import SMALL_DETECTOR
-from harness.waiting import now, sleep_until
+from harness.histories import SMALL, SMALL_DETECTOR, assert_in_doubt, start_hosts
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually, now, sleep_until
 
 
 def dump(key, after_s):
@@ -52,6 +53,74 @@ def test_down_waits_for_the_first_copy_and_the_dump_is_saved_after_up(running):
     (outcome,) = cluster.submit(line)
     assert outcome.trigger == (1, 1) and outcome.last["complete"]
     cluster.pluck("verify", "--run", 1)
+
+
+def holders(cluster):
+    def has_some(name):
+        return any(cluster.folder(name).glob("blobs/run1-*-v21474836*"))
+
+    return set(filter(has_some, cluster.names("storage")))
+
+
+def test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules(running):
+    cluster = running(**SMALL)
+    line = dump("supernova", 4)
+    client = accepted(cluster, line)
+    # Its second copies go elsewhere only after half a minute.
+    cluster.kill(*eventually(lambda: holders(cluster) - {"storage-0"}, "a second copy"))
+    cluster.down()
+    client.process.kill()
+    cluster.reconfigure(detector=Detector(modules=1, buffer_s=2))
+    cluster.up()
+    eventually(lambda: not cluster.status()["dumps"], "the dump to be saved")
+    assert [record["complete"] for record in cluster.objects("list", "--run", 1)] == [True]
+    eventually(lambda: cluster.verifies(1), "the run to be whole")
+
+
+def lose_the_pages_that_saved_a_dump(running):
+    """Server a has a clean end in which the dump is open. Returns its decision, and the other two disks."""
+    hosts = {host: list(THREE_SERVERS[host]) for host in "abc"}
+    hosts["b"].append("readout-0")
+    hosts["c"].append("monitor-0")
+    cluster = running(hosts=hosts, detector=SMALL_DETECTOR)
+    line = dump("supernova", 4)
+    client = accepted(cluster, line)
+    assert eventually(lambda: holders(cluster) - {"storage-1"}, "a second copy") == {"storage-2"}
+    restart = cluster.kill("storage-2")
+    assert "still draining" in cluster.pluck("down", "--host", "a").stderr
+    restart()
+    (outcome,) = client.finish()
+    assert outcome.result == "saved" and outcome.last["complete"]
+    for host in "bc":
+        cluster.pluck("down", "--host", host)
+    lost = {name: cluster.folder(name).rename(cluster.root / name) for name in ("storage-1", "storage-2")}
+    start_hosts(cluster)
+    assert_in_doubt(cluster)
+    return cluster, line, lost
+
+
+def test_pages_that_saved_a_dump_do_not_pass_for_idle_ones(running):
+    cluster, line, lost = lose_the_pages_that_saved_a_dump(running)
+    restart = cluster.kill(*lost)
+    cluster.wipe(*lost)
+    for name, folder in lost.items():
+        folder.rename(cluster.folder(name))
+    restart()
+    (outcome,) = cluster.submit(line)
+    assert outcome.trigger == (1, 1) and outcome.last["complete"]
+
+
+def test_a_dump_is_incomplete_although_another_ones_gaps_fill_their_list(running):
+    def drop(link, length_s, every_s):
+        return {"kind": "drop", "link": link, "length_s": length_s, "every_s": every_s}
+
+    # Module 0 has 25,000 gaps a second, and the log lists 131,072 for each of two readout nodes.
+    faults = [*(drop(link, 0.000001, 0.00032) for link in range(8)), drop(8, 0.1, 1)]
+    detector = Detector(modules=4, links_per_module=8, channels=1, sample_period_ns=2500)
+    cluster = running(detector=detector, faults=faults, builders=1)
+    wide = dump("wide", 6)
+    outcomes = cluster.submit(wide, {**wide, "key": "narrow", "after": 2 * SECOND, "modules": [1]})
+    assert [outcome.last["complete"] for outcome in outcomes] == [False, False]
 
 
 def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):

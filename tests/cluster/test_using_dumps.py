@@ -45,6 +45,13 @@ def hold_up_a_dump(cluster):
     return resume
 
 
+def assert_only_the_dump_is_amiss(cluster):
+    done = cluster.pluck("verify", "--run", 1, "--json", expect=1)
+    verdict = json.loads(done.stdout)
+    assert verdict["faults"] == 1 and verdict["records_checked"] == 2
+    assert "dump 2 is not saved yet" in done.stdout + done.stderr
+
+
 def triggers(records):
     return [record["trigger"] for record in records]
 
@@ -152,7 +159,8 @@ def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(runn
         == shown["bytes"]
     )
     assert "not yet: writing" in cluster.pluck("explain", "--run", 1, 2).stdout
-    assert triggers(cluster.objects("list", "--run", 1)) == [1, 3] and cluster.verifies(1)
+    assert triggers(cluster.objects("list", "--run", 1)) == [1, 3]
+    assert_only_the_dump_is_amiss(cluster)
     assert not cluster.objects("export", "--run", 1, resumed)[0]["finished"]
     assert triggers(exported(resumed)) == [1, 3] and export_manifest(resumed)["awaited_dumps"] == [2]
     shutil.copytree(resumed, early)
@@ -193,7 +201,8 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     eventually(lambda: cluster.objects("runs", "--archive", pair[1], expect=1)[0]["phase"], "run 1 to follow")
     listed = cluster.pluck("list", "--archive", pair[1], "--run", 1, expect=1)
     assert len(listed.stdout.splitlines()) == 2 and "trigger 2 is a dump" in listed.stderr
-    assert cluster.objects("runs")[0]["samples"] == "stored" and cluster.verifies(1)
+    assert cluster.objects("runs")[0]["samples"] == "stored"
+    assert_only_the_dump_is_amiss(cluster)
     livetime = cluster.objects("livetime", "--run", 1)
 
     resume()
@@ -222,6 +231,15 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     for ordinary in cluster.root.glob("[ab]/run-000001/volume-*"):
         shutil.rmtree(ordinary)
     assert cluster.objects("get", "--run", 1, 2) == [record]
+
+
+def test_a_saved_dump_counts_among_what_waits_for_the_archive(archiving):  # noqa: F811
+    cluster, pair = archiving({**SHORT_VOLUMES, "archive.volume_s": 600}, **PATIENT)
+    pair[1].rename(cluster.root / "away")
+    cluster.pluck("dump", "--before", 0, "--after", 2)
+    lag = cluster.status()["archive"]
+    assert lag["waiting_volumes"] == 1
+    assert lag["waiting_bytes"] > 0.9 * sum(len(pack.data) for pack in blobs.packs(cluster, 1))
 
 
 def test_python_gives_all_but_a_dump_that_exceeds_the_memory(running, pluck):  # noqa: F811

@@ -116,6 +116,21 @@ bool Copies::has_refused(StorageId node, BlobId id) const {
          !found->second.holders.contains(node);
 }
 
+std::map<BlobId, Bytes> Copies::sent(Range<BlobId> names) const {
+  std::map<BlobId, Bytes> found;
+  for (auto next = blobs_.lower_bound(names.begin); next != blobs_.end() && next->first < names.end; ++next) {
+    found[next->first] = next->second.bytes;
+  }
+  return found;
+}
+
+bool Copies::is_kept(BlobId id, std::span<const StorageId> left_out) const {
+  const Blob& blob = blobs_.at(id);
+  return std::ranges::any_of(blob.keepers, [&](StorageId node) {
+    return std::ranges::count(left_out, node) == 0 && is_synced_on(cluster_.disk(node), blob.bytes);
+  });
+}
+
 size_t Copies::hosts_with(const BlobRef& ref) const {
   std::set<std::string> hosts;
   for (const Node& node : config_.nodes_of(Role::storage)) {

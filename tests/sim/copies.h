@@ -32,6 +32,9 @@ class Copies {
 
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
+  std::map<BlobId, Bytes> sent(Range<BlobId> names) const;
+  /// Whether any node but those has acknowledged the blob, and still has it.
+  bool is_kept(BlobId id, std::span<const StorageId> left_out) const;
   /// Whether the node only ever answered that it could not store the blob. Some of it may be in a file.
   bool has_refused(StorageId node, BlobId id) const;
   /// Its disk has just been wiped or rolled back.

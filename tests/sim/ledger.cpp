@@ -197,6 +197,10 @@ void Ledger::apply(const DumpSaved& dump) {
                          name)) {
     return;
   }
+  const VolumeId volume = volume_id(run_of(dump.accepted.trigger), dump.volume);
+  const std::optional<Gap> stored = stored_.find_among(found->second.missing, volume, state().drained);
+  findings_.require(!stored, "complete", "{} lacks samples of link {} that are on a disk", name,
+                    stored.value_or(Gap{}).link);
   ManifestTrail trail;
   for (trail.add(dump); trail.next();) {
     trail.take(copies_.find(*trail.next()));
@@ -213,6 +217,9 @@ void Ledger::apply(const DumpSaved& dump) {
 }
 
 void Ledger::check_dumps(const LogState& state) {
+  for (const OpenDump& dump : state.dumps.open) {
+    stored_.note_open(dump);
+  }
   for (const TriggerId id : dumps_) {
     const OpenDump* open = find_dump(state, id);
     const auto found = triggers_.find(id);

@@ -12,6 +12,7 @@
 #include "format/page.h"
 #include "log/gap_collector.h"
 #include "sim/copies.h"
+#include "sim/stored_samples.h"
 
 namespace pluck::sim {
 
@@ -83,6 +84,7 @@ class Ledger {
 
   SimLoop& loop_;
   Copies& copies_;
+  StoredSamples stored_{copies_};
   Findings& findings_;
   const LogState no_state_;
   std::vector<LoggedPage> pages_;

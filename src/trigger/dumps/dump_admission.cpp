@@ -48,10 +48,16 @@ std::vector<WriterLoad> DumpAdmission::owed() const {
   std::vector<WriterLoad> loads(log_.state().readout.nodes);
   for (const auto& [id, volume] : book_.volumes()) {
     for (const ShareBook::Share& share : volume.shares) {
-      const uint64_t bytes = share.is_given_up ? share.report.written_bytes : share.plan.bytes;
+      // What had left the rings is the first to count as written, and has no copies to make.
+      const ShareReport& report = share.report;
+      const uint64_t gone = share.plan.bytes - share.plan.room;
+      const uint64_t written = std::min(std::max(report.written_bytes, gone) - gone, share.plan.room);
+      const double single = static_cast<double>(report.written_bytes - report.copied_bytes) /
+                            static_cast<double>(std::max<uint64_t>(report.written_bytes, 1));
+      const uint64_t unwritten = share.is_given_up ? 0 : share.plan.room - written;
       WriterLoad& load = loads[share.plan.order.share.readout % loads.size()];
-      load.unwritten += bytes - share.report.written_bytes;
-      load.uncopied += bytes - share.report.copied_bytes;
+      load.unwritten += unwritten;
+      load.uncopied += unwritten + static_cast<uint64_t>(single * static_cast<double>(written));
     }
   }
   return loads;
@@ -72,24 +78,24 @@ DumpCapacity DumpAdmission::capacity() const {
 /// What has left the rings takes no room.
 DumpDemand DumpAdmission::demand_of(OpenDump dump, DetectorTime now, bool may_share) const {
   const std::optional<uint32_t> shared = may_share ? volume_to_join(log_.state(), dump) : std::nullopt;
-  Decision& decision = dump.accepted.decision;
+  const Duration ring_length = context_.config.ring_length();
   const TimeRange window =
-      decision.window() & TimeRange{now - context_.config.ring_length(), DetectorTime::max()};
-  std::tie(decision.t, decision.before, decision.after) = std::tuple(window.begin, 0ns, window.size());
+      dump.accepted.decision.window() & TimeRange{now - ring_length, DetectorTime::max()};
+  dump.accepted_at = now;
   dump.volume = shared.value_or(0);
   const VolumeId volume = volume_of(dump);
 
   DumpDemand demand{std::vector<WriterLoad>(dump.readout.nodes), {window.begin - now, window.end - now}};
   std::vector<OpenDump> dumps = log_.state().dumps.open;
   std::vector<uint64_t> had(demand.loads.size());
-  for (const PlannedShare& share : plan_shares(dumps, volume)) {
-    had[share.order.share.readout] = share.bytes;
+  for (const PlannedShare& share : plan_shares(dumps, volume, ring_length)) {
+    had[share.order.share.readout] = share.room;
   }
   dumps.push_back(std::move(dump));
-  for (const PlannedShare& share : plan_shares(dumps, volume)) {
+  for (const PlannedShare& share : plan_shares(dumps, volume, ring_length)) {
     if (const uint32_t readout = share.order.share.readout; !readouts_.is_given_up(readout)) {
       WriterLoad& load = demand.loads[readout];
-      load.uncopied = load.unwritten = share.bytes - had[readout];
+      load.uncopied = load.unwritten = share.room - had[readout];
       for (const Piece& piece : share.order.wanted) {
         load.rate += piece.links.size() * link_rate(context_.config.detector);
       }

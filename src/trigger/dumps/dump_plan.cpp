@@ -31,22 +31,37 @@ void add_link(std::vector<Piece>& pieces, LinkId link, const SampleSet& samples,
 
 }  // namespace
 
-std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume) {
+std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume,
+                                      Duration ring_length) {
   std::vector<SampleSet> wanted;
+  std::vector<SampleSet> in_rings;
+  std::vector<PlannedShare> shares;
   const OpenDump* any = nullptr;
   for (const OpenDump& dump : dumps) {
-    if (volume_of(dump) == volume) {
-      any = &dump;
-      wanted.resize(detector_of(dump).links());
-      const SampleRange samples = samples_of(dump);
-      for_each_link(links_of(dump) - dump.excluded, [&](LinkId link) { wanted[link.value].add(samples); });
+    if (volume_of(dump) != volume) {
+      continue;
     }
+    any = &dump;
+    const Geometry& detector = detector_of(dump);
+    wanted.resize(detector.links());
+    in_rings.resize(detector.links());
+    shares.resize(dump.readout.nodes);
+    const SampleRange samples = samples_of(dump);
+    const SampleIndex oldest = detector.sample_from(std::max(dump.accepted_at - ring_length, DetectorTime{}));
+    for (PlannedShare& share : shares) {
+      share.order.windows.push_back({{}, samples});
+    }
+    for_each_link(links_of(dump) - dump.excluded, [&](LinkId link) {
+      wanted[link.value].add(samples);
+      in_rings[link.value].add(samples & SampleRange{oldest, samples.end});
+      const uint32_t readout = deal(link, detector, dump.readout.layout, dump.readout.nodes);
+      shares[readout].order.windows.back().links.add({link, link + 1});
+    });
   }
   if (any == nullptr) {
     return {};
   }
   const Geometry& detector = detector_of(*any);
-  std::vector<PlannedShare> shares(any->readout.nodes);
   for (LinkId link; link.value < wanted.size(); ++link) {
     if (const SampleSet& samples = wanted[link.value]; !samples.empty()) {
       const uint32_t readout = deal(link, detector, any->readout.layout, any->readout.nodes);
@@ -55,6 +70,7 @@ std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId 
       add_link(share.order.wanted, link, samples, detector);
       share.end = std::max(share.end, detector.time_of(samples.ranges.back().end));
       share.bytes += length_of(samples) * detector.sample_bytes();
+      share.room += length_of(in_rings[link.value]) * detector.sample_bytes();
     }
   }
   std::erase_if(shares, [](const PlannedShare& share) { return share.order.wanted.empty(); });

@@ -12,11 +12,12 @@ namespace pluck {
 struct PlannedShare {
   DumpOrder order;
   uint64_t bytes = 0;
-  DetectorTime end;  ///< Of its own samples.
+  uint64_t room = 0;  ///< Those of `bytes` that had not left the rings when their dump was accepted.
+  DetectorTime end;   ///< Of its own samples.
 };
 
 /// For the union of those dumps that are in the volume, by ascending readout node.
-std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume);
+std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume, Duration ring_length);
 
 /// For a share of which nothing was stored.
 ShareReport report_of_nothing(const PlannedShare& share);

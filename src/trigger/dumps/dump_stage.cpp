@@ -3,10 +3,25 @@
 #include <spdlog/spdlog.h>
 
 namespace pluck {
+namespace {
+
+void note_size(LogState& state, VolumeId id, std::span<const ShareContents* const> shares) {
+  std::vector<LoggedVolume>& listed = state.volumes.dumps;
+  if (const auto volume = std::ranges::find(listed, id, &LoggedVolume::id); volume != listed.end()) {
+    uint64_t bytes = 0;
+    for (const ShareContents* share : shares) {
+      bytes += share->stored_bytes;
+    }
+    volume->bytes = std::max(volume->bytes, bytes);
+  }
+}
+
+}  // namespace
 
 DumpStage::DumpStage(const TriggerContext& context, Parts parts)
     : parts_(std::move(parts)),
       log_(parts_.log),
+      modules_(context.config.detector.modules),
       book_(context, log_, parts_.readouts),
       admission_(context, log_, parts_.readouts, book_, parts_.disks) {
   for (const OpenDump& dump : log_.state().dumps.open) {
@@ -97,8 +112,8 @@ void DumpStage::note_progress() {
   const std::vector<OpenDump>& open = log_.state().dumps.open;
   for (size_t place = 0; place < open.size(); ++place) {
     const ShareBook::Volume& volume = book_.volumes().at(volume_of(open[place]));
-    if (const RangeSet<uint32_t> ordered = volume.ordered(); !(ordered - open[place].ordered).empty()) {
-      log_.change_state().dumps.open[place].ordered.add(ordered);
+    if (!(volume.ordered - open[place].ordered).empty()) {
+      log_.change_state().dumps.open[place].ordered.add(volume.ordered);
       unanswered_.at(open[place].accepted.trigger).accepted_in = log_.draft_page();
     }
     if (!open[place].written_at && volume.is_written()) {
@@ -119,10 +134,15 @@ void DumpStage::log_a_record() {
     Unanswered& answers = unanswered_.at(trigger);
     answers.is_complete = missing.empty();
     if (answers.is_complete && !samples_of(dump).empty()) {
-      parts_.on_recorded({.window = dump.accepted.decision.window(), .modules = dump.accepted.modules});
+      // It may have been accepted with a larger detector.
+      const ModuleList& modules = dump.accepted.modules;
+      parts_.on_recorded(
+          {.window = dump.accepted.decision.window(),
+           .modules = ModuleList(modules.begin(), std::ranges::lower_bound(modules, ModuleId{modules_}))});
     }
     answers.saved_in = log_.append(std::move(saved), std::move(missing));
     close_dump(log_.change_state(), trigger, *answers.saved_in);
+    note_size(log_.change_state(), answers.volume, *contents);
     return;
   }
 }

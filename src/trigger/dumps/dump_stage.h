@@ -64,6 +64,7 @@ class DumpStage {
 
   Parts parts_;
   LogWriter& log_;
+  uint32_t modules_;
   ShareBook book_;
   DumpAdmission admission_;
   std::map<TriggerId, Unanswered> unanswered_;

@@ -5,18 +5,8 @@
 namespace pluck {
 
 bool ShareBook::Volume::is_secured() const {
-  return std::ranges::all_of(shares,
-                             [](const Share& share) { return share.is_given_up || share.report.is_secured; });
-}
-
-RangeSet<uint32_t> ShareBook::Volume::ordered() const {
-  RangeSet<uint32_t> nodes;
-  for (const Share& share : shares) {
-    if (const uint32_t own = share.plan.order.share.readout; !share.is_abandoned && share.report.is_secured) {
-      nodes.add({own, own + 1});
-    }
-  }
-  return nodes;
+  return std::ranges::all_of(
+      shares, [](const Share& share) { return share.is_abandoned || share.report.is_secured; });
 }
 
 bool ShareBook::Volume::is_written() const {
@@ -64,9 +54,11 @@ void ShareBook::plan(VolumeId id) {
   volume.ends_by = context_.world.now() + max_dump_lead;
   volume.accepted = before.accepted;
   volume.passed = before.passed;
+  volume.ordered = before.ordered;
   for (const OpenDump& dump : state.dumps.open) {
     if (volume_of(dump) == id) {
       volume.accepted = volume.accepted.value_or(std::pair(context_.world.now(), dump.accepted_at));
+      volume.ordered.add(dump.ordered);
       if (dump.written_at) {
         volume.passed = std::max(volume.passed, detector_of(dump).time_of(samples_of(dump).end));
       }
@@ -75,7 +67,7 @@ void ShareBook::plan(VolumeId id) {
                          dump.readout.nodes == state.readout.nodes;
     }
   }
-  for (PlannedShare& planned : plan_shares(state.dumps.open, id)) {
+  for (PlannedShare& planned : plan_shares(state.dumps.open, id, context_.config.ring_length())) {
     ShareReport report = progress[planned.order.share];
     volume.shares.push_back({.plan = std::move(planned), .report = std::move(report)});
   }
@@ -99,10 +91,7 @@ void ShareBook::choose_holder(const Volume& volume, Share& share) {
   const bool is_over = time_left(volume, share) <= 0s;
   share.is_given_up = !volume.has_rings || readouts_.is_given_up(own);
   share.is_abandoned = !volume.has_rings || (share.is_given_up && is_over);
-  const auto was_ordered = [&](const OpenDump& dump) {
-    return volume_of(dump) == share.plan.order.share.volume && dump.ordered.contains(own);
-  };
-  if (share.is_abandoned && std::ranges::none_of(log_.state().dumps.open, was_ordered)) {
+  if (share.is_abandoned && !volume.ordered.contains(own)) {
     if (share.holder || !share.report.contents) {
       assign(share, std::nullopt);
       share.report = report_of_nothing(share.plan);
@@ -151,10 +140,11 @@ void ShareBook::on_reports(uint32_t writer, DumpReports reports) {
     if (held != held_[writer].end() && reports.serial >= held->second->ordered_in) {
       report.written_bytes = std::min(report.written_bytes, held->second->plan.bytes);
       report.copied_bytes = std::min(report.copied_bytes, report.written_bytes);
+      Volume& volume = volumes_.at(report.share.volume);
       if (report.is_written && !held->second->is_abandoned) {
-        DetectorTime& passed = volumes_.at(report.share.volume).passed;
-        passed = std::max(passed, held->second->plan.end);
+        volume.passed = std::max(volume.passed, held->second->plan.end);
       }
+      volume.ordered.add({report.share.readout, report.share.readout + 1});
       held->second->report = std::move(report);
     }
   }

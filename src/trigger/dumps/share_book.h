@@ -33,10 +33,11 @@ class ShareBook {
     std::optional<std::pair<Instant, DetectorTime>> accepted;
     DetectorTime passed;  ///< A time that some host has written up to.
     bool has_rings = true;
+    /// The readout nodes that have had an order for any of its dumps, and so may have stored some of each.
+    RangeSet<uint32_t> ordered;
 
+    /// Whether every node has its order, unless it is too late for that.
     bool is_secured() const;
-    /// The readout nodes that say that they have their orders.
-    RangeSet<uint32_t> ordered() const;
     bool is_written() const;
     /// Nothing until all shares have two copies.
     std::optional<std::vector<const ShareContents*>> contents() const;

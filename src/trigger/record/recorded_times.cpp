@@ -32,6 +32,7 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
 }
 
 void RecordedTimes::add(const Trigger& trigger) {
+  PLUCK_CHECK(trigger.modules.empty() || trigger.modules.back().value < ends_.size());
   all_.times.add({trigger.window.begin - run_up, trigger.window.end});
   all_.times.coarsen(max_recorded_ranges);
   for (const ModuleId module : trigger.modules) {

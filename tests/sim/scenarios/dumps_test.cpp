@@ -109,6 +109,16 @@ TEST_P(Dumps, AreAcceptedOnlyOnceEveryHostHasTheOrder) {
   EXPECT_THAT(gaps_of(accepted(attempt)), IsEmpty());
 }
 
+TEST_P(Dumps, AreNotAcceptedWhileAHostThatIsGivenUpLacksTheOrder) {
+  Trial& trial = begin();
+  trial.faults.pause(trial.node(Role::readout, 1).id, 3 * trial.config.buffer);
+  trial.run_for(2 * trial.config.buffer);
+  const Attempt& attempt = trial.submit(dump());
+  trial.run_for(trial.config.buffer - 10ms);
+  EXPECT_FALSE(attempt.trigger);
+  EXPECT_TRUE(accepted(attempt).is_open());
+}
+
 TEST_P(Dumps, ReachAHostThroughABuilder) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
@@ -122,7 +132,7 @@ TEST_P(Dumps, ListADeadHostAndAnExcludedLink) {
   carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, true});
   trial.faults.power_off(trial.node(Role::readout, 0).host, 1h);
   trial.run_for(2 * trial.config.buffer);
-  const Attempt& attempt = answered(accepted(trial.submit(dump())), 60s);
+  const Attempt& attempt = answered(trial.submit(dump()), 60s);
   const SampleRange all = trial.config.detector.samples_in(attempt.decision.window());
   EXPECT_THAT(gaps_of(attempt), testing::ElementsAre(Gap{LinkId{0}, all, GapReason::readout_unreachable},
                                                      Gap{LinkId{1}, all, GapReason::excluded},
@@ -139,6 +149,17 @@ TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
   for (const Gap& gap : gaps) {
     EXPECT_GT(trial.config.detector.time_of(gap.range.begin), attempt.decision.t + 2s);
   }
+}
+
+TEST_P(Dumps, ThatJoinAfterAWritersDeathHaveWhatItHadStored) {
+  Trial& trial = begin();
+  const Attempt& first = accepted(trial.submit(dump()));
+  trial.run_for(5s);
+  trial.faults.crash(trial.node(Role::readout, 0), 1h);
+  Decision same = first.decision;
+  same.key = "second";
+  const Attempt& second = answered(trial.submit(same), 60s);
+  EXPECT_EQ(gaps_of(second), gaps_of(first));
 }
 
 TEST_P(Dumps, OutlastClocksThatAreAheadForAMomentAndATakeoverInIt) {
@@ -188,6 +209,21 @@ TEST_P(Dumps, LackOnlyWhatTheirLinksLeapOverForGood) {
   for (const Gap& gap : gaps) {
     EXPECT_EQ(gap.reason, GapReason::link_gap);
     EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + very_long + 2s);
+  }
+}
+
+TEST_P(Dumps, HoldWhatALinkSendsAfterItsReturnFromALeapWhileStorageStalls) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& attempt = accepted(trial.submit(dump(2 * very_long)));
+  trial.run_for(1s);
+  jump_all_clocks(trial, 60s, 4s);
+  trial.run_for(3900ms);
+  knock_out_all(Role::storage, trial.config.buffer + 3 * trial.config.hold);
+  const DetectorTime returned = trial.loop.clock() + 100ms;
+  for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
+    if (gap.reason == GapReason::overwritten) {
+      EXPECT_GT(trial.config.detector.time_of(gap.range.begin), returned + trial.config.hold / 2);
+    }
   }
 }
 
@@ -260,13 +296,14 @@ TEST_P(Dumps, HoldUpAStopOnlyForTheFirstCopyAndThatSurvivesAPowerCut) {
   EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
 }
 
+/// A host without the dump's links may have its disks.
 TEST_P(Dumps, KeepAHostFromGoingDownUntilTheyAreWritten) {
   Trial& trial = begin();
-  const Attempt& attempt = accepted(trial.submit(dump(very_long, module(0))));
-  carry_out(Depart{{ModuleId{3}}});
-  EXPECT_LT(trial.loop.clock(), attempt.decision.window().end);
-  carry_out(Depart{{ModuleId{0}}});
-  EXPECT_GE(trial.loop.clock(), attempt.decision.window().end);
+  for (const Depart& depart : {Depart{}, Depart{{ModuleId{3}}}, Depart{{ModuleId{0}}}}) {
+    const Attempt& attempt = accepted(trial.submit(dump(very_long, module(0))));
+    carry_out(depart);
+    EXPECT_GE(trial.loop.clock(), attempt.decision.window().end);
+  }
   trial.console.restart();
 }
 
@@ -340,6 +377,21 @@ TEST_P(Dumps, AreTakenOnlyWithRoomWhichTriggersThenLeaveThem) {
   EXPECT_THAT(gaps_of(answered(first, 60s)), IsEmpty());
   EXPECT_THAT(gaps_of(sharing), IsEmpty());
   require_all_to_fit(trial);
+}
+
+TEST_P(Dumps, TakeNoRoomForWhatHadLeftTheRings) {
+  Trial& trial = begin(tight_config(2));
+  hold_up_the_drain(trial);
+  Decision early = dump(100ms, module(0));
+  early.before = 1h;
+  const Attempt& attempt = accepted(trial.submit(early));
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_FALSE(answered(trial.submit(decision(module(1)))).refusal);
+    trial.run_for(100ms);
+  }
+  for (const Gap& gap : gaps_once_healed(trial, attempt)) {
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), early.t - trial.config.buffer);
+  }
 }
 
 TEST_P(Dumps, AreTakenWhileOrdinaryTriggersAreBusy) {

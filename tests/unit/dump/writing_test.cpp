@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "blob/dump_places.h"
+#include "dump/share_gaps.h"
 #include "dump_rig.h"
-#include "format/decision.h"
+#include "format/page.h"
 
 namespace pluck {
 namespace {
@@ -110,14 +111,55 @@ TEST(Dump, EndsByTheSteadyClockIfItsTimeNeverComes) {
 }
 
 TEST(Dump, ItsHeadAndTheTwinAreOnThreeDisks) {
-  DumpRig rig;
-  rig.order(0s, 2s);
-  expect_complete(rig);
-  std::set<StorageId> disks;
-  for (const ManifestRef& head : rig.share->contents->manifests) {
-    disks.insert({head.blob.first_copy, head.blob.second_copy});
+  for (const bool have_all_failed : {false, true}) {
+    DumpRig rig;
+    rig.order(0s, have_all_failed ? 20s : 2s);
+    for (const bool fail : {have_all_failed, false}) {
+      set_others_read_only(rig, fail);
+      rig.disks[0].conditions.read_only = fail;
+      rig.loop.run_for(500ms);
+    }
+    expect_complete(rig);
+    std::set<StorageId> disks;
+    for (const ManifestRef& head : rig.share->contents->manifests) {
+      disks.insert({head.blob.first_copy, head.blob.second_copy});
+    }
+    EXPECT_EQ(disks.size(), 3);
   }
-  EXPECT_EQ(disks.size(), 3);
+}
+
+TEST(ShareGaps, AShortenedListKeepsOneOfEachDumpThatHasAny) {
+  const auto samples = [](int64_t begin, int64_t end) {
+    return SampleRange{SampleIndex{begin}, SampleIndex{end}};
+  };
+  const auto gap = [&](uint32_t link, int64_t sample) {
+    return Gap{LinkId{link}, samples(sample, sample + 1)};
+  };
+  ShareContents contents{
+      .gaps = {gap(0, 0), gap(0, 2), gap(0, 4), gap(0, 6), gap(1, 0), gap(1, 2), gap(1, 4)}};
+  const RangeSet<LinkId> both{{{LinkId{0}, LinkId{2}}}};
+  const RangeSet<LinkId> second{{{LinkId{1}, LinkId{2}}}};
+  const std::vector<LinkStretch> windows{
+      {both, samples(0, 9)}, {second, samples(1, 9)}, {both, samples(5, 9)}, {second, samples(5, 9)}};
+  shorten_gaps(contents, 1, windows);
+  EXPECT_THAT(contents.gaps, testing::ElementsAre(gap(0, 0), gap(0, 6), gap(1, 2)));
+  EXPECT_TRUE(contents.has_more_gaps);
+}
+
+TEST(ShareGaps, ThoseOfManyVolumesAreReportedInTurn) {
+  const SampleIndex late{int64_t{1} << 60};
+  const ShareContents full{.gaps = std::vector(max_entry_gaps, Gap{LinkId{100'000}, {late, late + 1}})};
+  DumpReports reports;
+  for (uint32_t run = 4; run > 0; --run) {
+    reports.shares.push_back({.share = {volume_id(RunNumber{run}, first_dump_volume)}, .contents = full});
+  }
+  reports.shares.front().contents->gaps.resize(1);
+  fit_in_one_message(reports.shares);
+  EXPECT_LT(encode(reports).size(), max_body_bytes);
+  for (const ShareReport& report : reports.shares) {
+    const RunNumber run = run_of(report.share.volume);
+    EXPECT_EQ(report.contents.has_value(), run == RunNumber{1} || run == RunNumber{4});
+  }
 }
 
 TEST(Dump, GoesToOtherDisksIfItsOwnIsFull) {
@@ -295,6 +337,63 @@ TEST(Dump, GoesOnAfterAPowerCutBeforeItsDiskIsBack) {
       EXPECT_LE(gap.range.end, window.begin + 12'000 + frame_samples);
     }
   }
+}
+
+TEST(Dump, ARestartedWriterWaitsForAnyDiskThatMayHaveItsManifests) {
+  DumpRig rig;
+  const uint32_t third = 3 - second_of(rig);
+  rig.disks[0].conditions.read_only = rig.disks[second_of(rig)].conditions.read_only = true;
+  rig.order(0s, 10s);
+  ASSERT_TRUE(rig.gets_written());
+  rig.world(third).pause();
+  rig.readout().crash();
+  rig.disks[0].conditions.read_only = rig.disks[second_of(rig)].conditions.read_only = false;
+  rig.start_readout();
+  EXPECT_FALSE(rig.gets_two_copies(60s));
+  EXPECT_THAT(rig.share->trouble, testing::HasSubstr(fmt::format("storage-{}", third)));
+  rig.world(third).resume();
+  expect_complete(rig);
+}
+
+TEST(Dump, WaitsAfterAPowerCutForARetiredNodeThatHasNotPassedItOn) {
+  DumpRig rig;
+  set_others_read_only(rig, true);
+  rig.order(0s, 5s);
+  ASSERT_TRUE(rig.gets_written());
+  rig.retire(0);
+  rig.cut_power();
+  rig.restore_power();
+  rig.world(0).crash();
+  set_others_read_only(rig, false);
+  EXPECT_FALSE(rig.gets_two_copies(60s));
+  rig.start(0);
+  expect_complete(rig);
+}
+
+TEST(Dump, AnHourThatHasLeftTheRingsIsListedAtOnce) {
+  DumpRig rig;
+  const SampleIndex oldest = rig.sample_in(-rig.config.buffer);
+  const SampleRange window = rig.order(-1h, 0s);
+  rig.loop.run_for(500ms);
+  EXPECT_TRUE(rig.share->is_written);
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  ASSERT_EQ(gaps.size(), 4);
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.range.begin, window.begin);
+    EXPECT_LE(gap.range.end, oldest);
+  }
+}
+
+TEST(Dump, HasWhatTheHoldAreaKeepsFromLongBeforeTheRing) {
+  DumpRig rig;
+  rig.kept = {whole_frames({rig.sample_in(0s), rig.sample_in(1s)})};
+  rig.loop.run_for(60s);
+  rig.order(-1h, 0s, {LinkId{0}, LinkId{1}});
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  ASSERT_GE(gaps.size(), 2);
+  EXPECT_EQ((SampleRange{gaps[gaps.size() - 2].range.end, gaps.back().range.begin}), rig.kept.front());
 }
 
 TEST(Dump, ReachesBeyondTheRingBesideADeadStorageNode) {

@@ -1,0 +1,55 @@
+#include "dump/share_gaps.h"
+
+namespace pluck {
+namespace {
+
+/// They fill 10 MB at most, and are half as many again as the leader asks of one share.
+constexpr size_t most_reported_gaps = 3U << 17;
+
+}  // namespace
+
+void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const SamplesByLink& wanted) {
+  for (const Gap& gap : gaps) {
+    if (const auto samples = wanted.sets().find(gap.link); samples != wanted.sets().end()) {
+      const SampleSet parts = SampleSet{{gap.range}} & samples->second;
+      for (const SampleRange part : parts.ranges) {
+        contents.gaps.push_back({gap.link, part, gap.reason});
+      }
+    }
+  }
+  merge_gaps(contents.gaps);
+}
+
+void shorten_gaps(ShareContents& contents, size_t most, std::span<const LinkStretch> windows) {
+  std::vector<Gap>& gaps = contents.gaps;
+  if (gaps.size() <= most) {
+    return;
+  }
+  auto end = gaps.begin() + static_cast<ptrdiff_t>(most);
+  for (const LinkStretch& window : windows) {
+    const auto first = std::ranges::find_if(gaps, [&](const Gap& gap) {
+      return gap.range.overlaps(window.range) && window.links.contains(gap.link);
+    });
+    if (first >= end && first != gaps.end()) {
+      std::iter_swap(first, end++);
+    }
+  }
+  contents.has_more_gaps = contents.has_more_gaps || end != gaps.end();
+  gaps.erase(end, gaps.end());
+  merge_gaps(gaps);
+}
+
+void fit_in_one_message(std::vector<ShareReport>& reports) {
+  std::ranges::sort(reports, {}, &ShareReport::share);
+  size_t gaps = 0;
+  for (ShareReport& report : reports) {
+    const size_t more = report.contents ? report.contents->gaps.size() : 0;
+    if (gaps > 0 && gaps + more > most_reported_gaps) {
+      report.contents.reset();
+    } else {
+      gaps += more;
+    }
+  }
+}
+
+}  // namespace pluck

@@ -1,0 +1,51 @@
+#include "sim/stored_samples.h"
+
+#include "log/dumps.h"
+
+namespace pluck::sim {
+namespace {
+
+bool has_some_of(const DumpPack& pack, const DumpManifest& manifest, const Gap& gap) {
+  // The link may have been included for another dump of the volume.
+  if (gap.reason == GapReason::excluded || !pack.stretch.range.overlaps(gap.range) ||
+      !pack.stretch.links.contains(gap.link)) {
+    return false;
+  }
+  SampleSet samples{{pack.stretch.range & gap.range}};
+  for (const Gap& own : std::ranges::equal_range(manifest.gaps, gap.link, {}, &Gap::link)) {
+    samples.remove(own.range);
+  }
+  return !samples.empty();
+}
+
+}  // namespace
+
+void StoredSamples::note_open(const OpenDump& dump) {
+  if (!volumes_.contains(volume_of(dump))) {
+    const Range<BlobId> manifests = DumpSeries::of(volume_of(dump), dump.run_id).manifests();
+    volumes_[volume_of(dump)] = {manifests, copies_.sent(manifests)};
+  }
+}
+
+std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId volume,
+                                             std::span<const StorageId> given_up) const {
+  // One page may both accept a dump and save it.
+  const Volume known = volumes_.contains(volume) ? volumes_.at(volume) : Volume{};
+  for (const auto& [id, bytes] : copies_.sent(known.manifests)) {
+    if (known.earlier.contains(id)) {
+      continue;
+    }
+    const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();
+    for (const DumpPack& pack : manifest.packs) {
+      const auto gap =
+          std::ranges::find_if(gaps, [&](const Gap& each) { return has_some_of(pack, manifest, each); });
+      if (gap != gaps.end() && copies_.is_kept(id, given_up) &&
+          copies_.is_kept(pack.pack.blob.id, given_up)) {
+        return *gap;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pluck::sim
