@@ -151,6 +151,20 @@ std::set<std::string_view> Copies::racks_with(const BlobRef& ref) const {
   return racks;
 }
 
+std::set<std::string_view> Copies::racks_keeping(const BlobRef& ref) const {
+  std::set<std::string_view> racks;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    const SimDisk& disk = cluster_.disk(StorageId{node.index});
+    const auto names_it = [&](const auto& file) {
+      return blobs_in(file.first, file.second).contains(ref.id);
+    };
+    if (is_synced_on(disk, blobs_.at(ref.id).bytes) && std::ranges::any_of(disk.files, names_it)) {
+      racks.insert(node.rack);
+    }
+  }
+  return racks;
+}
+
 void Copies::require_untouched(StorageId node, const SimDisk::Files& folder) const {
   findings_.require(have_same_bytes(cluster_.disk(node).files, folder), "never changes",
                     "storage-{} has changed a folder from elsewhere", node);

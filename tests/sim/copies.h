@@ -48,6 +48,8 @@ class Copies {
   size_t hosts_with(const BlobRef& ref) const;
   /// The racks of the nodes that have acknowledged it.
   std::set<std::string_view> racks_with(const BlobRef& ref) const;
+  /// Those whose disks have it synced now, also if a crash kept the node from saying so. It is slow.
+  std::set<std::string_view> racks_keeping(const BlobRef& ref) const;
   void require_two(const BlobRef& ref, std::string_view what) const;
   void require_untouched(StorageId node, const SimDisk::Files& folder) const;
 

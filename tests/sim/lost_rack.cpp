@@ -41,11 +41,13 @@ void cut_power(Trial& trial, const std::string& rack) {
 /// For all that is committed so far, and not counting the rack `without`.
 void await_two_racks(Trial& trial, std::string_view without) {
   std::vector<BlobRef> blobs = trial.needed_blobs();
+  const auto are_two = [&](const std::set<std::string_view>& racks) {
+    return racks.size() - racks.count(without) >= 2;
+  };
   for (int seconds = 0; seconds < 90 && !blobs.empty() && trial.findings.all().empty(); seconds += 5) {
     trial.run_for(5s);
     std::erase_if(blobs, [&](const BlobRef& blob) {
-      const std::set<std::string_view> racks = trial.copies.racks_with(blob);
-      return racks.size() - racks.count(without) >= 2;
+      return are_two(trial.copies.racks_with(blob)) || are_two(trial.copies.racks_keeping(blob));
     });
   }
   if (!blobs.empty() && trial.findings.all().empty()) {
