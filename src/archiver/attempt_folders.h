@@ -10,6 +10,9 @@
 
 namespace pluck {
 
+/// `pluck archive` has the same one each time, so that it resumes. It is below that of any archiver.
+inline constexpr uint64_t attempt_by_hand = 1;
+
 Folders attempt_folders(const Folders& archives, const VolumeAttempt& attempt);
 
 /// Deletes what the attempts before this one have left of its volume, and what any have left of whole ones.

@@ -123,31 +123,39 @@ VolumeArchiver::VolumeArchiver(const Config& config, const ArchiveOptions& optio
 
 Result<> VolumeArchiver::complete() {
   for (;;) {
-    VolumeAttempt attempt{plan_.manifest.name, hosts_ != nullptr ? hosts_->attempt : 0};
+    VolumeAttempt attempt{plan_.manifest.name, hosts_ != nullptr ? hosts_->attempt : attempt_by_hand};
     attempt.name.supplement = whole_;
     clear_attempts_before(options_.folders, attempt);
-    VolumePair volume(options_.folders, attempt.name);
-    const Result<bool> has_manifest = volume.load_manifests();
-    PLUCK_TRY(has_manifest);
-    if (*has_manifest) {
-      follow(volume);
-      PLUCK_TRY(take_whole(std::move(volume)));
-      continue;
+    const Result<bool> goes_on = complete_next(attempt);
+    clear_attempts_before(options_.folders, {attempt.name, attempt.number + (hosts_ != nullptr ? 1 : 0)});
+    PLUCK_TRY(goes_on);
+    if (!*goes_on) {
+      return {};
     }
-    if (hosts_ == nullptr) {
-      return fill_in_place(std::move(volume));
-    }
-    if (volume.has_begun()) {
-      // Only `pluck archive` or damage leaves a volume without its manifest.
-      const auto lock = RunLock::take(state_.volumes.folders, run_.number, [](const std::string&) {});
-      PLUCK_TRY(lock);
-      return volume.load_manifests() == false ? fill_in_place(std::move(volume))
-                                              : failure("another has written the volume meanwhile");
-    }
-    Result<> filled = fill_with_hosts(volume, attempt);
-    clear_attempts_before(options_.folders, {attempt.name, attempt.number + 1});
-    return filled;
   }
+}
+
+Result<bool> VolumeArchiver::complete_next(const VolumeAttempt& attempt) {
+  const auto none_follows = [] { return false; };
+  VolumePair volume(options_.folders, attempt.name);
+  volume.build_absent_in(attempt_folders(options_.folders, attempt));
+  const Result<bool> has_manifest = volume.load_manifests();
+  PLUCK_TRY(has_manifest);
+  if (*has_manifest) {
+    follow(volume);
+    return take_whole(std::move(volume)).map([] { return true; });
+  }
+  if (hosts_ == nullptr) {
+    return fill_in_place(std::move(volume)).map(none_follows);
+  }
+  if (volume.drafts() == 2) {
+    return fill_with_hosts(volume, attempt).map(none_follows);
+  }
+  // Only damage, or `pluck archive` of version 4, leaves a volume without its manifest.
+  const auto lock = RunLock::take(state_.volumes.folders, run_.number, [](const std::string&) {});
+  PLUCK_TRY(lock);
+  return volume.load_manifests() == false ? fill_in_place(std::move(volume)).map(none_follows)
+                                          : failure("another has written the volume meanwhile");
 }
 
 Result<> VolumeArchiver::check_two_copies() {
@@ -182,7 +190,11 @@ Result<> VolumeArchiver::make_whole(VolumePair& volume) {
                    volume.folders()[0].native(), volume.folders()[1].native(),
                    hosts_ == nullptr ? ", and repeat this" : "");
   }
-  return whole;
+  if (!whole || volume.drafts() == 0) {
+    return whole;
+  }
+  PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+  return volume.publish();
 }
 
 void VolumeArchiver::add_whole(const VolumePair& volume) {
@@ -199,6 +211,7 @@ Result<> VolumeArchiver::take_whole(VolumePair volume) {
     add_whole(volume);
     return {};
   }
+  PLUCK_TRY(volume.make_folders());
   PLUCK_TRY(make_whole(volume));
   add_whole(unchecked_.emplace_back(std::move(volume)));
   // Its writer's witness may have seen it in only one of these folders, or none may have been asked.
@@ -223,10 +236,6 @@ Result<> VolumeArchiver::fill_in_place(VolumePair volume) {
 }
 
 Result<> VolumeArchiver::fill_with_hosts(VolumePair& volume, const VolumeAttempt& attempt) {
-  for (const fs::path& archive : options_.folders) {
-    PLUCK_TRY(make_folder(run_path(archive, run_.number)));
-  }
-  volume.build_in(attempt_folders(options_.folders, attempt));
   PLUCK_TRY(volume.make_folders());
   const Result<bool> has_any = fill(volume, {}, &attempt);
   PLUCK_TRY(has_any);
@@ -237,8 +246,6 @@ Result<> VolumeArchiver::fill_with_hosts(VolumePair& volume, const VolumeAttempt
     PLUCK_TRY(hosts_->ask(SeeFiles{attempt, volume.manifest().files}));
   }
   PLUCK_TRY(make_whole(volume));
-  PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
-  PLUCK_TRY(volume.publish());
   add_whole(volume);
   return {};
 }

@@ -78,6 +78,8 @@ class VolumeArchiver {
   const RangeSet<PageNumber>& verified_pages() const { return verified_pages_; }
 
  private:
+  /// Sees to the volume, or to its next supplement. Says whether another may follow.
+  Result<bool> complete_next(const VolumeAttempt& attempt);
   void follow(const VolumePair& volume);
   Result<> make_whole(VolumePair& volume);
   void add_whole(const VolumePair& volume);

@@ -96,8 +96,18 @@ VolumePair::VolumePair(const Folders& archives, const VolumeName& name)
       folders_{volume_path(archives[0], name), volume_path(archives[1], name)},
       copies_{{{folders_[0]}, {folders_[1]}}} {}
 
+bool VolumePair::is_drafted(size_t copy) const {
+  return is_draft(folders_.at(copy));
+}
+
 Result<> VolumePair::make_folders() const {
-  return make_folder(folders_[0]).and_then([this] { return make_folder(folders_[1]); });
+  for (const size_t copy : both) {
+    if (is_drafted(copy)) {
+      PLUCK_TRY(make_folder(folders_.at(copy).parent_path()));
+      PLUCK_TRY(make_folder(folders_.at(copy)));
+    }
+  }
+  return {};
 }
 
 Result<bool> VolumePair::load_manifests() {
@@ -109,7 +119,8 @@ Result<bool> VolumePair::load_manifests() {
         discard(folders_.at(copy) / name);
       }
     }
-    Result<VolumeManifest> manifest = load_volume_manifest(archives_.at(copy), name_);
+    Result<VolumeManifest> manifest = is_drafted(copy) ? load_manifest_in(folders_.at(copy))
+                                                       : load_volume_manifest(archives_.at(copy), name_);
     if (manifest) {
       manifests_.at(copy) = std::move(*manifest);
     } else if (!is_lost(manifest)) {
@@ -159,15 +170,17 @@ Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) con
   return files;
 }
 
-bool VolumePair::has_begun() const {
-  return std::ranges::any_of(folders_, [](const fs::path& folder) {
-    return names_unless_absent(folder) != std::vector<std::string>();
-  });
-}
-
 void VolumePair::build_in(const Folders& drafts) {
   folders_ = drafts;
   copies_ = {{{drafts[0]}, {drafts[1]}}};
+}
+
+void VolumePair::build_absent_in(const Folders& drafts) {
+  const auto place = [&](size_t copy) {
+    return (names_unless_absent(folders_.at(copy)) == std::vector<std::string>() ? drafts : folders_)
+        .at(copy);
+  };
+  build_in({place(0), place(1)});
 }
 
 void VolumePair::rely_on(std::span<const VolumeFile> files) {
@@ -234,10 +247,6 @@ Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
 }
 
 Result<> VolumePair::check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes) {
-  // An attempt's folder that a successor has taken away must stay away.
-  if (folders_.at(copy) == volume_path(archives_.at(copy), name_)) {
-    PLUCK_TRY(make_folder(folders_.at(copy)));
-  }
   Result<> all;
   for (const VolumeFile& file : manifest(copy).files) {
     if (Result<> checked = check_file(copy, file, held); all) {
@@ -332,6 +341,9 @@ Result<> VolumePair::check_two_copies(const Config& config, bool same_filesystem
 
 Result<> VolumePair::publish() {
   for (const size_t copy : both) {
+    if (!is_drafted(copy)) {
+      continue;
+    }
     const fs::path whole = volume_path(archives_.at(copy), name_);
     std::error_code error;
     fs::rename(folders_.at(copy), whole, error);
@@ -340,6 +352,11 @@ Result<> VolumePair::publish() {
     }
     PLUCK_TRY(sync_path(whole.parent_path()));
     folders_.at(copy) = whole;
+    for (const auto& [drafted, state] : std::exchange(copies_.at(copy), {whole}).files) {
+      const fs::path path = whole / drafted.filename();
+      // Some mounts derive a file's identity from its path.
+      copies_.at(copy).files[path] = state_of_file(path).value_or(state);
+    }
     // Only now can a host whose share was dealt again add nothing more.
     remove_leftovers(copy);
   }

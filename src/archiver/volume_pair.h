@@ -3,6 +3,8 @@
 // Every way to a whole volume ends in the same step: each file of the manifest is read from each disk, and
 // mended from the other folder if need be. Only then is the manifest written. So a first attempt, a resumed
 // one and a later check differ only in where the manifest comes from.
+//
+// Whoever moves volumes on goes by their names. So no folder gets a volume's name until it has all of that.
 #pragma once
 
 #include <array>
@@ -28,6 +30,7 @@ class VolumePair {
   VolumePair(const Folders& archives, const VolumeName& name);
 
   const Folders& folders() const { return folders_; }
+  /// Only drafts. A volume that has been moved away meanwhile stays away.
   Result<> make_folders() const;
 
   /// Says whether either folder has a sound manifest. A folder without one gets the other's. Two that were
@@ -39,10 +42,11 @@ class VolumePair {
   void set_manifest(const VolumeManifest& manifest) { manifests_ = {manifest, manifest}; }
   const VolumeManifest& manifest(size_t copy = 0) const { return manifests_.at(copy).value(); }
 
-  /// Whether either folder has any part of it.
-  bool has_begun() const;
   /// Has a volume that has not begun built in these folders. publish() gives them their real names.
   void build_in(const Folders& drafts);
+  /// The same, for each folder that has no part of the volume under its name.
+  void build_absent_in(const Folders& drafts);
+  size_t drafts() const { return (is_drafted(0) ? 1 : 0) + (is_drafted(1) ? 1 : 0); }
   /// Others have read these files back, so it is enough to see them.
   void rely_on(std::span<const VolumeFile> files);
   /// Reads the files back from both folders, as make_whole() does, for one who writes only a share.
@@ -59,10 +63,11 @@ class VolumePair {
 
   /// For a volume that is whole: its files are those that were read, and no one fault could take both copies.
   Result<> check_two_copies(const Config& config, bool same_filesystem);
-  /// After those two, for one that was built in other folders.
+  /// After those two.
   Result<> publish();
 
  private:
+  bool is_drafted(size_t copy) const;
   std::array<Result<>, 2> check_both(HeldBlobs& held, const Observer& observer);
   Result<> check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes);
   Result<> check_file(size_t copy, const VolumeFile& file, BlobSet& held);
