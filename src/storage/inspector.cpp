@@ -119,6 +119,7 @@ std::vector<Disk::File> Inspector::match(std::span<const Disk::File> files, cons
     const uint64_t size = std::min(file ? file.mapped() : 0, max_segment_bytes);
     if (size < was->second) {
       inventory_.find_segment(id)->suspect = true;
+      inventory_.find_segment(id)->is_copied_in = true;
     } else if (size > segment.size && segment.is_finished) {
       load(id, size);
     }
@@ -173,6 +174,7 @@ void Inspector::load(SegmentId id, uint64_t file_size) {
   Segment& segment = *inventory_.find_segment(id);
   segment.suspect = true;
   segment.is_finished = true;
+  segment.is_copied_in = listed_;
   segment.ends_in_footer = false;
   to_check_.emplace_back(id, SegmentCheck::Mode::load);
 }

@@ -50,6 +50,7 @@ struct Segment {
   bool ends_in_footer = false;  ///< So the next start would list its blobs without reading them.
   /// This process did not write it, or has finished it. If its file grows, something is copying it there.
   bool is_finished = false;
+  bool is_copied_in = false;    ///< Something else has put it there, or changed its size, since the start.
   uint64_t readable_bytes = 0;  ///< How far the last scan got before its first error.
 
   /// Where `places` has the blob.

@@ -9,9 +9,10 @@ constexpr Duration pause_within_sweep = 5ms;
 constexpr size_t pages_moved_at_once = 4;
 constexpr uint64_t always_moved_bytes = 128U << 10;
 
-/// Whether all that it holds is known, and some of that is freed.
+/// Whether all that it holds is known, and some of that is freed. Only a footer shows that a copy has ended.
 bool is_swept(const Segment& segment) {
-  return segment.freed_pages > 0 && !segment.suspect && !segment.unreadable;
+  return segment.freed_pages > 0 && !segment.suspect && !segment.unreadable &&
+         (segment.ends_in_footer || !segment.is_copied_in);
 }
 
 }  // namespace

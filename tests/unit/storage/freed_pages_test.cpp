@@ -71,6 +71,31 @@ TEST_P(FreedPagesTest, ANodeWhosePagesAreAllFreedHasLostNone) {
   }
 }
 
+TEST_P(FreedPagesTest, AFileThatIsBeingCopiedBackStaysHoweverLongThatTakes) {
+  write_pages(10);
+  loop.run_for(1s);
+  SimDisk::Files backup = disks[0].files;
+  const auto has_pages = [](const auto& file) { return file.first.starts_with("pages"); };
+  std::erase_if(backup, std::not_fn(has_pages));
+  for (uint32_t node = 0; node < size(); ++node) {
+    std::erase_if(disks[node].files, has_pages);
+  }
+  free_before(10);
+  loop.run_for(5s);
+  ASSERT_EQ(disks_with(blobs.back()), 0);
+
+  for (auto [name, half] : backup) {
+    half.bytes.resize(half.synced /= 2);
+    disks[0].files[name] = half;
+  }
+  loop.run_for(2min);
+  for (const auto& [name, whole] : backup) {
+    ASSERT_TRUE(disks[0].files.contains(name));
+    disks[0].files[name] = whole;
+  }
+  EXPECT_TRUE(within(20s, [&] { return disks_with(blobs.back()) == 3; }));
+}
+
 TEST_P(FreedPagesTest, ALaterLeaderMayUseTheNumbersOfFreedPages) {
   free_before(20);
   loop.run_for(2s);
