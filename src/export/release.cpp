@@ -6,6 +6,7 @@
 #include "export/last_look.h"
 #include "export/separate_copies.h"
 #include "export/workers.h"
+#include "log/volumes.h"
 
 namespace pluck {
 namespace {
@@ -219,7 +220,9 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
   PLUCK_TRY(client);
   const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
-  if (watch->run().released || (watch->run().archive && watch->run().archive->is_whole)) {
+  const Result<Head> head = (*client)->head();
+  PLUCK_TRY(head);
+  if (head->state.released.contains(options.run)) {
     return ReleaseReport{.was_released = true};
   }
   const Result<Checked> checked = check_copies(config, options, **client, *watch);
@@ -227,7 +230,10 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
     return failure("run {} is not released: {}", options.run, checked.error().message);
   }
   if (!options.dry_run) {
-    PLUCK_TRY((*client)->command(ReleaseRun{options.run, watch->run().position(), {}, checked->last_look}));
+    PLUCK_TRY((*client)->command(ReleaseRun{.run = options.run,
+                                            .verified_at = watch->run().position(),
+                                            .last_look = checked->last_look,
+                                            .has_samples = is_wholly_archived(head->state, options.run)}));
   }
   return ReleaseReport{.checked = checked->progress};
 }

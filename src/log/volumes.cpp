@@ -320,7 +320,8 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
     if (!state.volumes.archived.contains(volume)) {
       take_off_the_list(state, volume, verified.has_samples ? records : 0);
     }
-    if (is_released || knows_all) {
+    // Even a released run's volume lacks a lost page, which keeps the log until it is back or given up.
+    if (knows_all) {
       allow_freeing(state.volumes, volume, is_released ? RangeSet<BlobId>() : lost);
     }
   };
@@ -360,7 +361,9 @@ void note_released(LogState& state, RunNumber run, bool is_archived) {
     unlist(volumes, volumes_of(run));
     volumes.archived.add(volumes_of(run));
   }
-  for (const Range<VolumeId> range : (volumes.archived & RangeSet<VolumeId>{{volumes_of(run)}}).ranges) {
+  // Exports stand in for packs, but not for a lost page.
+  const RangeSet<VolumeId> settled = is_archived ? volumes.archived : volumes.freeable.volumes;
+  for (const Range<VolumeId> range : (settled & RangeSet<VolumeId>{{volumes_of(run)}}).ranges) {
     spare_nothing_of(volumes.freeable, range);
     spare_nothing_of(volumes.freed, range);
   }

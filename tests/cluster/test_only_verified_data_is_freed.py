@@ -2,12 +2,14 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 
 from harness import blobs, processes
-from harness.archives import archive, folders, manifest, volumes
-from harness.histories import save
+from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
+from harness.histories import SMALL, save
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import (  # noqa: F401
     ARCHIVE,
@@ -113,6 +115,43 @@ def test_a_lost_page_that_accepted_a_dump_holds_up_no_volume(archiving):  # noqa
     archive(cluster, pair, "--accept-losses")
     wait_until_archived(cluster)
     assert_each_has_the_dump(cluster, pair, record)
+
+
+def test_a_release_frees_a_run_that_the_archive_could_not(archiving):  # noqa: F811
+    cluster, pair = archiving()
+    save(cluster, "key", 3)
+    blobs.wait_for_third_copies(cluster)
+    lost = blobs.page_with(cluster, "key1")
+    with_storage_down(cluster, blobs.Blob.destroy, [lost])
+    cluster.stop_run()
+    wait_for_alarm(cluster, "archived without some lost data")
+    for folder in "xy":
+        cluster.pluck("export", "--run", 1, folder, expect=1)
+    (report,) = cluster.objects("release", "--run", 1, "--accept-losses", "--same-filesystem", *"xy")
+    assert report["released"] and report["records_checked"]
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    assert len(cluster.objects("get", "--run", 1, 1)) == 1
+    wait_for_alarm(cluster, "archived without some lost data")  # The page still keeps the log.
+    archive(cluster, pair, "--accept-losses")
+    eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed")
+
+
+@open_bug(810, "a disk that comes back after its loss was accepted is emptied of that run")
+def test_a_pack_that_returns_after_its_loss_was_accepted_is_kept(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    lost = logged_packs(cluster)[0]
+    file = lost.places[0][0]
+    backup = file.read_bytes()
+    with_storage_down(cluster, blobs.Blob.destroy, [lost])
+    archive(cluster, pair := folders(cluster), "--accept-losses")
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    file.write_bytes(backup)
+    deadline = time.monotonic() + cluster.allow(20)
+    eventually(lambda: not file.exists() or time.monotonic() > deadline, "the node to look at the file")
+    with known_bug():
+        assert lost.name in {pack.name for pack in blobs.packs(cluster, 1)} | set(blobs_in(pair[1]))
 
 
 def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811

@@ -183,6 +183,18 @@ TEST_F(Volumes, WhatIsLostStaysUntilASupplementOrAnOperatorSaysSo) {
   EXPECT_TRUE(is_freed(2, lost) && state.volumes.lacking().empty() && state.volumes.freed.lost.empty());
 }
 
+TEST_F(Volumes, AReleaseEndsNoSearchForALostPage) {
+  const VerifiedVolume whole = fill(true);
+  VerifiedVolume lacking = whole;
+  lacking.lost_pages = {{{PageNumber{11}, PageNumber{12}}}};
+  EXPECT_TRUE(note(1, lacking));
+  state.released.add({run, run + 1});
+  note_released(state, run, false);
+  EXPECT_TRUE(note(1, lacking));
+  EXPECT_EQ(length_of(state.volumes.lacking()), 1);
+  EXPECT_TRUE(note(1, whole) && state.volumes.lacking().empty());
+}
+
 TEST(LostPacks, TheSetIsBoundedAndNeverLeavesOneOut) {
   for (const uint64_t writers : {1, 5, 500}) {
     std::mt19937_64 random(writers);
