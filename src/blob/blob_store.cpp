@@ -44,6 +44,10 @@ class RemoteBlobStore final : public BlobStore {
     writer_.put(ref, label, std::move(parts), {}, if_stored(std::move(done)), std::move(on_third));
   }
 
+  void share_page(const BlobRef& ref, const BlobLabel& label, std::span<const Bytes> parts) override {
+    writer_.share_page(ref, label, parts);
+  }
+
   bool awaits_new_page() const override { return view_.awaits_new_page(); }
 
   void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,

@@ -71,7 +71,10 @@ class BlobStore : public Machine, public BlobSource {
   /// hears nothing while that node is silent.
   virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                         std::function<void(bool)> on_third) = 0;
-  /// The same for a blob that already has a name, and may be down to one copy.
+  /// Offers a stored page to the other nodes of its two hosts, to which no third copy goes.
+  virtual void share_page(const BlobRef& /*ref*/, const BlobLabel& /*label*/,
+                          std::span<const Bytes> /*parts*/) {}
+  /// The same as put() for a blob that already has a name, and may be down to one copy.
   virtual void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                          std::function<void(BlobRef)> done) = 0;
   /// Brings a pack back to two copies. Those of `holders` count, and are not written again. `done` is as for

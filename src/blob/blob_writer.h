@@ -54,6 +54,12 @@ class BlobWriter {
   BlobId next_id() { return {writer_, next_serial_++}; }
   void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, Options options, Done done,
            ThirdCopier::Done on_third = nullptr);
+  /// As in BlobStore.
+  void share_page(const BlobRef& ref, const BlobLabel& label, std::span<const Bytes> parts) {
+    for (const StorageId node : third_copier_.neighbours_of(ref)) {
+      third_copier_.send_to(node, next_request_++, ref, label, parts, nullptr);
+    }
+  }
   /// Their callbacks never come.
   void give_up_pages();
   /// As in BlobStore.

@@ -19,10 +19,13 @@ void tell(const ThirdCopier::Done& done, bool stored) {
 
 }  // namespace
 
-bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) const {
+bool ThirdCopier::is_ready(StorageId node) const {
   return view_.takes(node, BlobKind::page) && view_.silence(node) < longest_silence &&
-         bytes_in_flight(node) < window_bytes &&
-         is_fit_third(view_.domains(), view_.orders(), node, first, second);
+         bytes_in_flight(node) < window_bytes;
+}
+
+bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) const {
+  return is_ready(node) && is_fit_third(view_.domains(), view_.orders(), node, first, second);
 }
 
 std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
@@ -39,9 +42,23 @@ void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& la
     tell(done, false);
     return;
   }
-  const Peer peer = view_.peer(*node);
-  flights_.emplace(request, Flight{*node, ref.size + overhead_bytes, std::move(done)});
-  bytes_in_flight_[node->value] += ref.size + overhead_bytes;
+  send_to(*node, request, ref, label, parts, std::move(done));
+}
+
+std::vector<StorageId> ThirdCopier::neighbours_of(const BlobRef& ref) const {
+  std::vector<StorageId> nodes;
+  std::ranges::copy_if(view_.all(), std::back_inserter(nodes), [&](StorageId node) {
+    return node != ref.first_copy && node != ref.second_copy && is_ready(node) &&
+           !(view_.are_apart(node, ref.first_copy) && view_.are_apart(node, ref.second_copy));
+  });
+  return nodes;
+}
+
+void ThirdCopier::send_to(StorageId node, uint64_t request, const BlobRef& ref, const BlobLabel& label,
+                          std::span<const Bytes> parts, Done done) {
+  const Peer peer = view_.peer(node);
+  flights_.emplace(request, Flight{node, ref.size + overhead_bytes, std::move(done)});
+  bytes_in_flight_[node.value] += ref.size + overhead_bytes;
   world_.send(peer,
               PutBlob{.request = request,
                       .id = ref.id,

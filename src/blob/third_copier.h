@@ -25,6 +25,10 @@ class ThirdCopier {
   /// at once.
   void send(uint64_t request, const BlobRef& ref, const BlobLabel& label, const std::vector<Bytes>& parts,
             std::optional<StorageId> planned, Done done);
+  /// The other nodes in the failure domains of its two copies, as far as they could take one.
+  std::vector<StorageId> neighbours_of(const BlobRef& ref) const;
+  void send_to(StorageId node, uint64_t request, const BlobRef& ref, const BlobLabel& label,
+               std::span<const Bytes> parts, Done done);
 
   /// A page that a commit waits for would queue behind these.
   uint64_t bytes_in_flight(StorageId node) const { return bytes_in_flight_[node.value]; }
@@ -39,6 +43,7 @@ class ThirdCopier {
     Done done;
   };
 
+  bool is_ready(StorageId node) const;
   bool can_take(StorageId node, StorageId first, StorageId second) const;
   void land(uint64_t request, bool stored);
 

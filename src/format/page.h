@@ -376,6 +376,11 @@ struct LogState {
   PageNumber archived_runs_page;           ///< The page with the latest ArchivedRuns, or 0.
   std::vector<RecordedLag> recorded_lags;  ///< Ascending, and usually none. See RecordedTimes.
   DumpLog dumps;
+
+  Since<5> version_5;
+  /// Until the page that last ordered deletions is on three nodes, they are only for nodes that have it, or a
+  /// later one (S9).
+  std::optional<LogPlace> deletions_need;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

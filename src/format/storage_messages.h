@@ -31,7 +31,11 @@ struct StorageOrders {
 
   Since<4> version_4;
   FreedPacks freed;
-  PageNumber first_page;  ///< As in LogState.
+  PageNumber first_page;  ///< As in LogState, as are the rest.
+
+  Since<5> version_5;
+  std::optional<LogPlace> deletions_need;
+  RangeSet<RunNumber> skipped;
 
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
@@ -41,6 +45,7 @@ struct StorageOrders {
                     first_page) == std::tie(other.as_of.epoch, other.latest_run, other.run_is_open,
                                             other.is_ending, other.lineage, other.released, other.retired,
                                             other.freed, other.first_page) &&
+           deletions_need == other.deletions_need && skipped == other.skipped &&
            (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }

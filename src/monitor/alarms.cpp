@@ -573,12 +573,6 @@ class AlarmFinder {
           .is({unarchived})
           .explains({unarchived});
     }
-    if (lag_->awaits_third_node) {
-      raise("archive_behind",
-            "archived volumes are not freed until a third storage node has the log's word on them")
-          .is({unarchived})
-          .explains({unarchived});
-    }
     const double inflow = trend(inflow_metric).value_or(0);
     if (const double spare = lag_->room.value_or(INFINITY) - static_cast<double>(lag_->bytes);
         spare < inflow * seconds(least_time_until_archive_full)) {
@@ -623,9 +617,7 @@ class AlarmFinder {
   }
 
   /// Then the disks grow only from one volume to the next.
-  bool does_archive_keep_up() const {
-    return lag_ && lag_->fit > 0 && lag_->volumes < most_waiting_volumes && !lag_->awaits_third_node;
-  }
+  bool does_archive_keep_up() const { return lag_ && lag_->fit > 0 && lag_->volumes < most_waiting_volumes; }
 
   void check_trends() {
     const double span = seconds(recent_span);

@@ -43,11 +43,6 @@ std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config&
       lag.room = std::min(*room, lag.room.value_or(*room));
     }
   }
-  const auto is_missed = [&](const Node& node) {
-    return is_absent(status, node) && !status.is_retired(node.id);
-  };
-  lag.awaits_third_node = state->volumes.freeable != state->volumes.freed &&
-                          std::ranges::any_of(config.nodes_of(Role::storage), is_missed);
   return lag;
 }
 

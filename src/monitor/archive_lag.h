@@ -17,7 +17,6 @@ struct ArchiveLag {
   Duration age{};              ///< Of the oldest volume.
   uint64_t fit = 0;            ///< The archivers that can use both folders.
   std::optional<double> room;  ///< In the folder that has less.
-  bool awaits_third_node = false;  ///< Whether archived packs stay since too few storage nodes answer.
 
   size_t all_volumes() const { return volumes + dump_volumes; }
   std::string in_words() const;

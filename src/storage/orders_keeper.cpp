@@ -19,9 +19,20 @@ LogPosition position_of_packs(const Inventory& inventory) {
   return {.era = EraId{pack->writer}, .place = {.page = PageNumber{name.run->value}}};
 }
 
+bool may_delete(const StorageOrders& orders, const Inventory& inventory) {
+  const auto has_the_page = [&](const Segment& segment) {
+    const std::optional<PageRank>& page = segment.newest_page;
+    return page && LogPlace{page->epoch, page->number} >= orders.deletions_need &&
+           inventory.segment_of(page->id);
+  };
+  return !orders.deletions_need ||
+         std::ranges::any_of(inventory.segments() | std::views::values, has_the_page);
+}
+
 }  // namespace
 
-void OrdersKeeper::hear(const StorageOrders& heard, const std::optional<Bookmark>& bookmark) {
+void OrdersKeeper::hear(const StorageOrders& heard, const std::optional<Bookmark>& bookmark,
+                        const Inventory& inventory) {
   if (!is_identified() || fault_ || heard.lineage.eras.empty()) {
     return;
   }
@@ -38,10 +49,23 @@ void OrdersKeeper::hear(const StorageOrders& heard, const std::optional<Bookmark
     objection_ = "lies beside a bookmark of another history";
   }
   const bool was_confirmed = std::exchange(confirmed_, !objection_);
-  if (confirmed_ && (!was_confirmed || orders != orders_)) {
+  deferred_.reset();
+  if (confirmed_) {
+    obey(std::move(orders), inventory, was_confirmed);
+  }
+}
+
+void OrdersKeeper::obey(StorageOrders orders, const Inventory& inventory, bool was_confirmed) {
+  if (!may_delete(orders, inventory)) {
+    deferred_ = orders;
+    orders.released = orders_.released;
+    orders.freed = orders_.freed;
+    orders.first_page = orders_.first_page;
+  }
+  if (!was_confirmed || orders != orders_) {
     has_obeyed_ = true;
-    orders_ = orders;
-    reached_ = position;
+    orders_ = std::move(orders);
+    reached_ = orders_.position();
     file_.keep({self_, orders_});
     on_change_();
   }
@@ -86,6 +110,9 @@ void OrdersKeeper::step(Inventory& inventory, CopyReader& reader) {
     }
   }
   review();
+  if (deferred_ && is_confirmed() && may_delete(*deferred_, inventory)) {
+    obey(std::exchange(deferred_, std::nullopt).value(), inventory, true);
+  }
   // Whatever damaged a segment may have damaged the stamp.
   if (is_confirmed() && std::exchange(noticed_losses_, inventory.losses()) != inventory.losses()) {
     file_.distrust();

@@ -39,7 +39,7 @@ class OrdersKeeper {
   const std::set<std::string>& unreadable() const { return file_.unreadable(); }
 
   /// A bookmark that the orders do not explain may be all that tells of what they would delete (T11).
-  void hear(const StorageOrders& orders, const std::optional<Bookmark>& bookmark);
+  void hear(const StorageOrders& orders, const std::optional<Bookmark>& bookmark, const Inventory& inventory);
 
   /// `has_new_segments` says whether the listing has segments that the node has neither written nor seen.
   /// Returns whether to load them.
@@ -50,6 +50,7 @@ class OrdersKeeper {
  private:
   enum class Stage : uint8_t { unlisted, listed, reading_page, identified };
 
+  void obey(StorageOrders orders, const Inventory& inventory, bool was_confirmed);
   void identify_by_stamps(const std::vector<FolderStamp>& stamps);
   void identify_by_contents(Inventory& inventory, CopyReader& reader);
   void identify_by_page(const CopyReader::Checked& page);
@@ -61,6 +62,7 @@ class OrdersKeeper {
   std::function<void()> on_change_;
   Stage stage_ = Stage::unlisted;
   StorageOrders orders_;
+  std::optional<StorageOrders> deferred_;  ///< The latest, if their deletions need a page that is not here.
   std::optional<LogPosition> reached_;
   std::optional<std::string> fault_;
   std::optional<std::string> objection_;  ///< From the last leader that gave orders.

@@ -13,6 +13,7 @@
 #include "storage/read_health.h"
 #include "storage/read_queue.h"
 #include "storage/repair.h"
+#include "storage/restitution.h"
 #include "storage/segment_writer.h"
 #include "storage/shared_disk.h"
 #include "storage/space_watch.h"
@@ -58,6 +59,7 @@ class StorageNode final : public Machine {
         reads_(world),
         inspector_(world, disk, inventory_, orders_),
         sweeper_(world, inventory_, orders_, reader_, writer_, [this] { inspector_.list_soon(); }),
+        restitution_(world, config, inventory_, reader_, orders_),
         read_health_(world, disk, inventory_),
         space_(world, disk, inventory_, writer_, config),
         probe_(world, disk) {}
@@ -70,7 +72,9 @@ class StorageNode final : public Machine {
     intake_.on_close(peer);
     reads_.on_close(peer);
     blank_guard_.on_close(peer);
-    if (peer < first_accepted_peer && !blank_guard_.owns(peer)) {
+    if (Restitution::owns(peer)) {
+      restitution_.on_close(peer);
+    } else if (peer < first_accepted_peer && !blank_guard_.owns(peer)) {
       repair_.value().on_close(peer);
     }
   }
@@ -78,6 +82,9 @@ class StorageNode final : public Machine {
   bool on_message(Peer peer, const Message& message) override {
     if (blank_guard_.owns(peer)) {
       return blank_guard_.on_message(message);
+    }
+    if (Restitution::owns(peer)) {
+      return restitution_.on_message(peer, message);
     }
     if (peer < first_accepted_peer) {
       return repair_.value().on_message(peer, message);
@@ -111,7 +118,7 @@ class StorageNode final : public Machine {
     bookmark_.on_stamped(orders_.stamped());
     const Instant next = std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()),
                                    space_.step(), bookmark_.step(), read_health_.step(), next_release_,
-                                   blank_guard_.step(is_blank()), report_allocation()});
+                                   blank_guard_.step(is_blank()), report_allocation(), restitution_.step()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -195,7 +202,8 @@ class StorageNode final : public Machine {
       return;
     }
     if (ask.orders) {
-      orders_.hear(*ask.orders, bookmark_.current());
+      orders_.hear(*ask.orders, bookmark_.current(), inventory_);
+      restitution_.hear(*ask.orders);
     }
     listeners_.insert(peer);
     if (ask.keep && repair_) {
@@ -493,12 +501,32 @@ class StorageNode final : public Machine {
                              .covered = repairs() ? repair_->covered() : RangeSet<StorageId>{}});
   }
 
-  /// A refused folder holds nothing of this cluster's, and its partners count what it should hold.
-  std::optional<uint64_t> count(std::optional<uint64_t> (Repair::*blobs)()) {
+  /// The partners of a refused folder count what it should hold.
+  std::optional<uint64_t> count(std::optional<uint64_t> (Repair::*blobs)(),
+                                std::optional<uint64_t> if_refused) {
     if (orders_.refusal()) {
-      return 0;
+      return if_refused;
     }
     return repair_ ? std::invoke(blobs, *repair_) : std::nullopt;
+  }
+
+  /// Files that cannot be read may have more.
+  std::optional<uint64_t> owed_blobs() const {
+    const std::optional<uint64_t> owed = restitution_.owed();
+    return owed == 0 && !unreadable_files().empty() ? std::nullopt : owed;
+  }
+
+  std::string advice_on_refusal() const {
+    if (orders_.awaits_salvage()) {
+      return "see `pluck salvage`";
+    }
+    const std::optional<uint64_t> owed = owed_blobs();
+    if (owed > 0) {
+      return "leave it running, since it is passing on blobs that may be nowhere else";
+    }
+    return owed && !orders_.has_fault()
+               ? "restart the node on its own folder, or on an empty one"
+               : "keep those files, and restart the node on its own folder or a new one";
   }
 
   std::vector<Metric> metrics() {
@@ -506,10 +534,10 @@ class StorageNode final : public Machine {
     const auto add = [&](std::string name, uint64_t value) {
       all.push_back({std::move(name), static_cast<double>(value)});
     };
-    if (const std::optional<uint64_t> single = count(&Repair::single_copy_blobs)) {
+    if (const std::optional<uint64_t> single = count(&Repair::single_copy_blobs, owed_blobs())) {
       add("single_copy_blobs", *single);
     }
-    if (const std::optional<uint64_t> single = count(&Repair::single_rack_blobs)) {
+    if (const std::optional<uint64_t> single = count(&Repair::single_rack_blobs, 0)) {
       add("single_rack_blobs", *single);
     }
     if (read_health_.reads_nothing()) {
@@ -545,10 +573,7 @@ class StorageNode final : public Machine {
   std::vector<std::string> alarms() const {
     std::vector<std::string> all;
     if (const std::optional<std::string> cause = orders_.refusal()) {
-      all.push_back(fmt::format("its folder is refused, as it {}: {}", *cause,
-                                orders_.awaits_salvage()
-                                    ? "see `pluck salvage`"
-                                    : "restart the node on its own folder, or on an empty one"));
+      all.push_back(fmt::format("its folder is refused, as it {}: {}", *cause, advice_on_refusal()));
     }
     if (const std::optional<std::string> cause = writer_.trouble()) {
       all.push_back("writes to the disk fail: " + *cause);
@@ -591,6 +616,7 @@ class StorageNode final : public Machine {
   ReadQueue reads_;
   Inspector inspector_;
   PageSweeper sweeper_;
+  Restitution restitution_;
   ReadHealth read_health_;
   SpaceWatch space_;
   SpeedProbe probe_;

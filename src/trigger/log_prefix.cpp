@@ -5,8 +5,6 @@
 namespace pluck {
 namespace {
 
-constexpr Duration wait_for_third_node = 1min;
-
 /// The first page that is not in the archive, or that a volume needs which is not.
 PageNumber archived_until(const LogState& state) {
   const RangeSet<PageNumber>& pages = state.archived_pages;
@@ -62,14 +60,8 @@ void LogPrefix::step() {
       log_.state().ending != LogEnding::none) {
     return;
   }
-  Ripening& next = ripening_.front();
-  if (!log_.is_on_three_nodes(next.told_in)) {
-    // The leader hears only of its own third copies, and an idle log writes none.
-    next.at = context_.world.now() + wait_for_third_node;
-    if (log_.state().storage_nodes >= context_.blobs.unheard().size() + 3) {
-      log_.change_state();
-    }
-  } else if (next.end <= log_.first_unsettled_page()) {
+  const Ripening& next = ripening_.front();
+  if (next.end <= log_.first_unsettled_page() && log_.prepare_deletion(next.told_in, next.at)) {
     free_before(next.end);
     ripening_.pop_front();
   }

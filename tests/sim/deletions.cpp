@@ -56,17 +56,52 @@ void DeletionChecker::check_third_copy(const FreedPacks& ordered) {
     fresh.remove({volume_id(first, 0), volume_id(end, 0)});
   }
   const auto vouches = [&](const LoggedPage& page) {
-    const LogState& state = page.header.state;
-    return (fresh - state.volumes.archived).empty() &&
-           (copies_.nodes_that_synced(page.ref) >= 3 || state.storage_nodes < state.retired.size() + 3);
+    return (fresh - page.header.state.volumes.archived).empty() && is_on_three_nodes(copies_, page);
   };
-  findings_.require(fresh.empty() || std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
+  findings_.require(fresh.empty() || ledger_.state().deletions_need ||
+                        std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
                     "archive", "a volume is freed, and no page on three nodes calls it archived");
+}
+
+LogPlace DeletionChecker::newest_page_on(StorageId node) const {
+  LogPlace newest;
+  for (const auto& [file, contents] : cluster_.disk(node).files) {
+    for (const BlobId& page : file.starts_with("pages") ? blobs_in(file, contents) : std::set<BlobId>()) {
+      newest = std::max(newest, {copies_.label_of(page).epoch, copies_.label_of(page).page});
+    }
+  }
+  return newest;
+}
+
+/// Whichever two other disks are lost, a page is left that says where the blob went.
+void DeletionChecker::check_word_is_safe(StorageId node, const BlobId& blob) {
+  const BlobLabel& label = copies_.label_of(blob);
+  const LogState& state = ledger_.state();
+  const bool is_pack = label.kind == BlobKind::pack;
+  const VolumeId volume = volume_id(label.run, label.volume);
+  const auto vouches = [&, newest = newest_page_on(node)](const LoggedPage& page) {
+    const LogState& then = page.header.state;
+    return (is_pack ? then.volumes.archived.contains(volume) : then.archived_pages.contains(label.page)) &&
+           (is_on_three_nodes(copies_, page) || copies_.has_acknowledged(node, page.ref.id) ||
+            newest >= LogPlace{page.header.epoch, page.header.number});
+  };
+  const bool is_for_archive = is_pack
+                                  ? state.volumes.freed.has(volume, blob) && !is_released(state, label.run)
+                                  : label.page < state.first_page;
+  findings_.require(!is_for_archive || std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
+                    "archive", "storage-{} deletes a blob, and only two other nodes know that it is archived",
+                    node);
 }
 
 void DeletionChecker::check_removal(StorageId node, const std::string& file,
                                     const SimDisk::Contents& contents) {
   const std::set<BlobId> blobs = blobs_in(file, contents);
+  for (const BlobId& blob : ledger_.state().deletions_need ? blobs : std::set<BlobId>()) {
+    if (copies_.must_keep(node, blob)) {
+      check_word_is_safe(node, blob);
+      break;  // The file's others have gone the same way.
+    }
+  }
   if (file.starts_with("pages")) {
     // A file whose first write has failed is no copy, though the node may once have had the page.
     log_.check_removal(node, file, contents.synced > 0 ? blobs : std::set<BlobId>());

@@ -23,6 +23,8 @@ class DeletionChecker {
 
  private:
   void check_third_copy(const FreedPacks& ordered);
+  LogPlace newest_page_on(StorageId node) const;
+  void check_word_is_safe(StorageId node, const BlobId& blob);
   void check_removal(StorageId node, const std::string& file, const SimDisk::Contents& contents);
   void for_each_unarchived(const std::function<void(TriggerId, const BlobId&)>& visit) const;
 

@@ -12,6 +12,11 @@ size_t freed_pages(const LogState& state) {
 
 }  // namespace
 
+bool is_on_three_nodes(const Copies& copies, const LoggedPage& page) {
+  const LogState& state = page.header.state;
+  return copies.nodes_that_synced(page.ref) >= 3 || state.storage_nodes < state.retired.size() + 3;
+}
+
 void FreedLogChecker::on_commit() {
   const std::span pages(ledger_.pages());
   const size_t freed = freed_pages(ledger_.state());
@@ -60,11 +65,10 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
                         copies_.hosts_with(ledger_.pages().at(state.archived_runs_page.value - 1).ref) == 0,
                     "freed log", "no page is left with the archived runs");
   const auto vouches = [&](const LoggedPage& page) {
-    const LogState& then = page.header.state;
-    return then.archived_pages.contains(state.first_page - 1) &&
-           (copies_.nodes_that_synced(page.ref) >= 3 || then.storage_nodes < then.retired.size() + 3);
+    return page.header.state.archived_pages.contains(state.first_page - 1) &&
+           is_on_three_nodes(copies_, page);
   };
-  findings_.require(std::ranges::any_of(kept, vouches), "freed log",
+  findings_.require(state.deletions_need || std::ranges::any_of(kept, vouches), "freed log",
                     "no page on three nodes calls it archived");
 }
 

@@ -7,6 +7,9 @@
 
 namespace pluck::sim {
 
+/// Or on all that are in service.
+bool is_on_three_nodes(const Copies& copies, const LoggedPage& page);
+
 class FreedLogChecker {
  public:
   FreedLogChecker(const Config& config, Cluster& cluster, const Copies& copies, const Ledger& ledger,

@@ -28,6 +28,8 @@ constexpr Duration stalled_after = 1s;
 constexpr Duration clean_end_lifetime = 10s;
 /// Shorter waits for a page, or for its commit, are not logged.
 constexpr Duration notable_wait = 100ms;
+constexpr Duration third_copy_patience = 1s;
+constexpr Duration longest_sharing_pause = 1min;
 constexpr size_t boots_logged = 3;
 /// More than a stall has pages before they come only once a second.
 constexpr size_t most_slow_commits_in_etcd = 4000;
@@ -117,6 +119,8 @@ void LogWriter::announce() {
                        state.commands.count};
   orders.freed = state.volumes.freed;
   orders.first_page = state.first_page;
+  orders.deletions_need = state.deletions_need;
+  orders.skipped = state.skipped;
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
     context_.notes.offer(state, committed_place());
@@ -289,6 +293,36 @@ bool LogWriter::is_on_three_nodes(PageNumber page) const {
   return committed_page_ >= page && (third_page_ >= page || has_only_two);
 }
 
+bool LogWriter::prepare_deletion(PageNumber page, Instant since) {
+  if (is_on_three_nodes(page)) {
+    return true;
+  }
+  if (committed_page_ < page || context_.world.now() < since + third_copy_patience) {
+    return false;
+  }
+  change_state().deletions_need = {epoch(), draft_page_};
+  pages_to_share_.insert(draft_page_);
+  sharing_pause_ = third_copy_patience;
+  next_sharing_ = context_.world.now() + sharing_pause_;
+  return true;
+}
+
+/// The leader hears only of its own third copies, and an idle log writes none.
+void LogWriter::widen_deletions(Instant now) {
+  // Another page would undo a clean end.
+  if (!state_.deletions_need || !is_open() || state_.ending != LogEnding::none) {
+    return;
+  }
+  if (is_on_three_nodes(state_.deletions_need->page)) {
+    change_state().deletions_need.reset();
+  } else if (now >= next_sharing_ && state_.storage_nodes >= context_.blobs.unheard().size() + 3) {
+    next_sharing_ = now + sharing_pause_;
+    sharing_pause_ = std::min(2 * sharing_pause_, longest_sharing_pause);
+    change_state();
+    pages_to_share_.insert(draft_page_);
+  }
+}
+
 void LogWriter::mark_end() {
   const auto is_ending = [](const Sealed& page) { return page.commit.state.ending != LogEnding::none; };
   const bool is_announced =
@@ -343,6 +377,7 @@ Instant LogWriter::step() {
     give_up_unexplained(lineage, heads);
     lineage = lineage.recent();
   }
+  widen_deletions(now);
   const Instant page_due = write_next_page(now);
   return std::min(page_due, swap_if_due(now));
 }
@@ -399,7 +434,12 @@ Instant LogWriter::write_next_page(Instant now) {
 
 void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
   const BlobKind kind = header.number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
-  const auto on_two = [this, header](const BlobRef& ref) {
+  const BlobLabel label{.kind = kind, .epoch = epoch(), .page = header.number};
+  const std::vector<Bytes> parts{encode(header, header.format), sealed.events, sealed.entries};
+  const auto on_two = [this, header, label, parts](const BlobRef& ref) {
+    if (pages_to_share_.erase(header.number) > 0) {
+      context_.blobs.share_page(ref, label, parts);
+    }
     writing_ = false;
     stored_page_ = header.number;
     // It may be this leader's own rack that is cut off. If one swap still got out, no successor could read
@@ -422,9 +462,7 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
   };
   writing_ = true;
   third_copy_.begin_page(header);
-  context_.blobs.put_page({.kind = kind, .epoch = epoch(), .page = header.number},
-                          {encode(header, header.format), sealed.events, sealed.entries},
-                          lifetime_.guard(on_two), lifetime_.guard(on_third));
+  context_.blobs.put_page(label, parts, lifetime_.guard(on_two), lifetime_.guard(on_third));
 }
 
 Duration LogWriter::swap_interval() const {

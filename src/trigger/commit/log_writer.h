@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "blob/storage_racks.h"
@@ -69,9 +70,10 @@ class LogWriter {
   const std::optional<BlobRef>& head() const { return office_.head; }
   LogPlace committed_place() const { return {epoch(), committed_page_}; }
   const LogState& committed_state() const { return committed_state_; }
-  /// Whether the page is committed, and it or a later one is on three storage nodes, if so many are in
-  /// service.
-  bool is_on_three_nodes(PageNumber page) const;
+  /// Whether the draft may order the deletion of what that page calls archived. It waits a moment from
+  /// `since` for a third copy. Without one, the order is only for nodes that have the log's word themselves.
+  /// Either way, no two disks take that word with them while a node that has obeyed it is left.
+  bool prepare_deletion(PageNumber page, Instant since);
   /// The page that has the next change to the state.
   PageNumber draft_page() const { return draft_page_; }
   /// The room that one copy of this leader's pages takes, roughly.
@@ -139,6 +141,10 @@ class LogWriter {
   /// Returns the bytes of the entry.
   size_t make_room_for_lists(RecordPacks packs, size_t gaps);
   void add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
+  /// Whether the page is committed, and it or a later one is on three storage nodes, if so many are in
+  /// service.
+  bool is_on_three_nodes(PageNumber page) const;
+  void widen_deletions(Instant now);
   void seal();
   Instant write_next_page(Instant now);
   void store(const PageHeader& header, const Sealed& sealed);
@@ -180,6 +186,9 @@ class LogWriter {
   PageNumber written_page_;  ///< The same, unless that page waits for its third copy or a swap.
   PageNumber third_page_;    ///< The last that is on three nodes.
   ThirdCopyWait third_copy_;
+  std::set<PageNumber> pages_to_share_;  ///< By BlobStore::share_page().
+  Instant next_sharing_{};
+  Duration sharing_pause_ = 1s;
   bool writing_ = false;
   Instant last_write_;
   Instant stepped_at_;  ///< Saves reading the clock for each decision.

@@ -9,8 +9,6 @@ namespace pluck {
 namespace {
 
 constexpr Duration review_interval = 20ms;
-constexpr Duration first_patience = 500ms;
-constexpr Duration longest_patience = 1min;
 
 }  // namespace
 
@@ -112,21 +110,13 @@ void VolumeKeeper::close(VolumeId id) {
 }
 
 void VolumeKeeper::free_if_safe() {
-  const Instant now = context_.world.now();
-  if (awaited_ && log_.is_on_three_nodes(awaited_->page)) {
+  if (awaited_ && log_.prepare_deletion(awaited_->page, awaited_->since)) {
     order_freed(log_.change_state(), std::move(awaited_->packs));
     awaited_.reset();
   }
   if (const VolumeLog& volumes = log_.state().volumes; !awaited_ && volumes.freed != volumes.freeable) {
     log_.change_state();
-    awaited_ = {volumes.freeable, log_.draft_page(), now, first_patience};
-  }
-  // The leader hears only of its own third copies, and an idle log writes none.
-  if (awaited_ && now >= awaited_->since + awaited_->patience &&
-      log_.state().storage_nodes >= context_.blobs.unheard().size() + 3) {
-    log_.change_state();
-    awaited_->since = now;
-    awaited_->patience = std::min(2 * awaited_->patience, longest_patience);
+    awaited_ = {volumes.freeable, log_.draft_page(), context_.world.now()};
   }
 }
 

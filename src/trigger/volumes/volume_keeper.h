@@ -14,8 +14,8 @@ uint64_t room_taken(const JobDone& report);
 ///     open -> cut -> closed -> (ArchiveDesk) archived -> freed
 ///
 /// A volume is closed only once all its records have been called `saved`, so no pack joins it later, and the
-/// leader needs none of its packs again. Its packs are freed only once a page that calls it archived is on
-/// three nodes. So a log that has lost its tail with two disks still knows where they went.
+/// leader needs none of its packs again. A node deletes them only once a page that calls it archived is on
+/// three nodes, or on that one. So a log that has lost its tail with two disks still knows where they went.
 ///
 /// All that it knows is in the log, so a new leader goes on where the last one was.
 class VolumeKeeper {
@@ -33,7 +33,6 @@ class VolumeKeeper {
     FreedPacks packs;
     PageNumber page;
     Instant since;
-    Duration patience;
   };
 
   void cut_if_due();

@@ -83,15 +83,35 @@ TEST_P(Archiving, SmallDisksTakeAnyAmountAndAreBusyOnlyWhileTheArchiveIsOut) {
   EXPECT_EQ(volumes(trial).records, trial.ledger.state().counts.saved);
 }
 
-TEST_P(Archiving, NothingIsFreedWhileTheLogHasOnlyTwoOfThreeNodes) {
-  Trial& trial = begin(with_archive(small_config()));
-  trial.faults.crash(trial.node(Role::storage, 2), 8s);
+TEST_P(Archiving, SmallDisksTakeAnyAmountWhileAStorageNodeIsDead) {
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  trial.faults.crash(trial.node(Role::storage, 2), 1h);
+  take_data(trial, 20s);
+  carry_out(RollRun{RunNumber{2}});
+  take_data(trial, 20s);
+  EXPECT_EQ(count_refused(trial), 0);
+  EXPECT_GT(trial.ledger.state().first_page, PageNumber{1});
+  trial.faults.heal();
+  require_all_archived(trial);
+  trial.await("all nodes to delete", [&] { return !trial.ledger.state().deletions_need; }, 70s);
+}
+
+TEST_P(Archiving, ANodeThatLacksTheLogsWordDeletesNothingWhileOnlyTwoHaveIt) {
+  Trial& trial = begin(with_archive(small_config(), 10min));
+  take_data(trial, 3s);
+  const auto has_packs = [&](std::string_view node) {
+    return std::ranges::any_of(trial.deletions.pack_files(),
+                               [&](const std::string& file) { return file.starts_with(node); });
+  };
+  ASSERT_TRUE(has_packs("storage-2"));
+  trial.faults.withhold(PutBlob::kind, trial.node(Role::storage, 2).id, 1h);
   const TriggerId trigger = answered(trial.submit(decision())).trigger.value();
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
-  trial.run_for(5s);
-  EXPECT_TRUE(is_wholly_archived(trial.ledger.state(), RunNumber{1}));
-  EXPECT_FALSE(is_freed(trial, trigger));
-  EXPECT_GT(trial.deletions.pack_files().size(), 0);
+  trial.run_for(8s);
+  EXPECT_TRUE(is_freed(trial, trigger));
+  EXPECT_FALSE(has_packs("storage-0") || has_packs("storage-1"));
+  EXPECT_TRUE(has_packs("storage-2"));
+  trial.faults.heal();
   require_all_archived(trial);
 }
 

@@ -43,8 +43,8 @@ Lineage continued(Lineage lineage, uint64_t era, PageNumber after, RunNumber fir
   return lineage;
 }
 
-void expect_refused(SimulatedStorage& storage, uint32_t node, const SimDisk::Files& folder,
-                    const char* cause) {
+void expect_refused(SimulatedStorage& storage, uint32_t node, const SimDisk::Files& folder, const char* cause,
+                    size_t passed_on = 0) {
   storage.put_many(40);
   storage.restart(node, [&](SimDisk& disk) { disk.roll_back(folder); });
   storage.loop.run_for(1s);
@@ -55,7 +55,7 @@ void expect_refused(SimulatedStorage& storage, uint32_t node, const SimDisk::Fil
   EXPECT_THAT(storage.report(node).alarms, Contains(HasSubstr(cause)));
   EXPECT_EQ(contents_of(storage.disks[node].files), contents_of(folder));
   EXPECT_TRUE(storage.all_on_two_disks(node));
-  EXPECT_EQ(storage.metric((node + 1) % 3, "stored_blobs"), storage.blobs.size());
+  EXPECT_EQ(storage.metric((node + 1) % 3, "stored_blobs"), storage.blobs.size() + passed_on);
   EXPECT_THAT(storage.report((node + 1) % 3).alarms, IsEmpty());
 }
 
@@ -76,9 +76,45 @@ TEST(Identity, AFolderThatWentOnAfterTheRestoredBackupIsRefused) {
   expect_refused(storage, 0, folder_of(lineage_of(), PageNumber{5}), "another history");
 }
 
+TEST(Identity, AFolderThatWasGivenUpPassesOnWhatThePresentHistoryNeeds) {
+  SimulatedStorage storage;
+  storage.world(2).crash();
+  const std::array needed{&storage.put(pack_of(1)), &storage.put(page_at(1, 3))};
+  const std::array given_up{&storage.put(pack_of(2)), &storage.put(page_at(1, 9))};
+  storage.next_orders().as_of = {Epoch{1}, PageNumber{9}};
+  storage.loop.run_for(1s);
+  const SimDisk::Files folder = storage.disks[0].files;
+
+  StorageOrders& orders = storage.next_orders();
+  orders.lineage.begin({EraId{2}, {Epoch{1}, PageNumber{5}}, RunNumber{1000}});
+  orders.as_of = {Epoch{1000}, PageNumber{6}};
+  orders.latest_run = RunNumber{1000};
+  orders.skipped.add({RunNumber{2}, RunNumber{1000}});
+  storage.world(1).crash();
+  storage.restart(0);
+  storage.loop.run_for(5s);
+  EXPECT_GT(storage.metric(0, "single_copy_blobs"), 0);
+  EXPECT_THAT(storage.report(0).alarms, Contains(HasSubstr("leave it running")));
+
+  for (const uint32_t node : {1, 2}) {
+    storage.bookmarks[node].stored.reset();
+    storage.disks[node].wipe();
+    storage.start(node);
+  }
+  storage.loop.run_for(10s);
+  for (size_t each = 0; each < 2; ++each) {
+    EXPECT_TRUE(storage.is_on_two_disks(*needed.at(each), 0));
+    EXPECT_EQ(storage.copies_of(*given_up.at(each)), 1);
+  }
+  EXPECT_EQ(storage.metric(0, "single_copy_blobs"), 0);
+  EXPECT_THAT(storage.report(0).alarms, Contains(HasSubstr("on an empty one")));
+  EXPECT_EQ(contents_of(storage.disks[0].files), contents_of(folder));
+}
+
 TEST(Identity, AnotherNodesFolderIsRefused) {
   SimulatedStorage storage;
-  expect_refused(storage, 1, folder_of(lineage_of()), "belongs to storage-0");
+  constexpr size_t pages_of_this_history = 20;
+  expect_refused(storage, 1, folder_of(lineage_of()), "belongs to storage-0", pages_of_this_history);
 }
 
 TEST(Identity, AFolderFromBeforeTheErasThatAPageListsCatchesUpOnceTheLeaderKnowsThem) {

@@ -1,0 +1,56 @@
+"""What a salvage has not given up stays whole, whether it is on a disk that returns or in the archive."""
+
+from harness import blobs
+from harness.archives import logged_packs
+from harness.client import decision
+from harness.folders import back_up, contents, put_in_place
+from harness.histories import SMALL, TWO, cut_power, save, start_hosts
+from harness.waiting import eventually
+
+
+def save_until_only_two_have_a_pack(cluster):
+    """Returns the decisions."""
+    lines = []
+    while len(lines) < 3 or not any(pack.holders() == set(TWO) for pack in logged_packs(cluster)):
+        lines.append(decision(f"key{len(lines)}", modules="all"))
+        assert cluster.results(lines[-1]) == ["saved"]
+    blobs.wait_for_third_copies(cluster)
+    return lines
+
+
+def lose_two_disks(cluster):
+    cluster.wipe(*TWO)
+    start_hosts(cluster)
+    cluster.pluck("salvage", "--yes")
+
+
+def test_a_disk_that_returns_passes_on_its_copies_before_it_is_to_be_emptied(running):
+    cluster = running(**SMALL)
+    save_until_only_two_have_a_pack(cluster)
+    cluster.pluck("run", "roll")
+    records = cluster.read_run(1).records
+    blobs.wait_for_third_copies(cluster)
+    cluster.kill("storage-2")
+    cluster.pluck("run", "roll")
+    save(cluster, "given up", 1)
+    cut_power(cluster)
+    disk = back_up(cluster, "storage-0")
+    lose_two_disks(cluster)
+
+    restart = cluster.kill("storage-0")
+    put_in_place(cluster, "storage-0", disk)
+    restart()
+
+    def seems_spare():
+        status = cluster.status()
+        return status["single_copy_blobs"] == 0 or "on an empty one" in str(status["alarm_details"])
+
+    eventually(lambda: "is refused" in str(cluster.alarms_of("storage-0")), "the folder to be refused")
+    eventually(seems_spare, "the word that it is not needed")
+    restart = cluster.kill("storage-0")
+    assert contents(cluster.folder("storage-0") / "blobs") == contents(disk)
+    cluster.wipe("storage-0")
+    restart()
+    assert cluster.objects("get", "--run", 1, f"1-{len(records)}") == records
+    cluster.wait_for_two_copies()
+    assert cluster.verifies(1) and not blobs.packs(cluster, 3)
