@@ -32,11 +32,11 @@ def test_read_errors_delete_no_packs_of_a_volume_that_lists_a_loss(running):
     save(cluster, "key", 3)
     cluster.wait_for_two_copies()
     cluster.down()
-    blobs.packs(cluster, 1)[0].destroy()
+    (lost := blobs.packs(cluster, 1)[0]).destroy()
     a, b = folders(cluster)
     cluster.reconfigure(settings=ARCHIVE)
     cluster.up()
-    eventually(lambda: not blobs.packs(cluster, 1), "the other packs to be freed")
+    eventually(lambda: all(pack.name == lost.name for pack in blobs.packs(cluster, 1)), "the rest to go")
     cluster.kill("archiver-0")
     whole = contents(a)
     for sound_reads in range(8):
