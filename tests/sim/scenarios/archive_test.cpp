@@ -233,7 +233,17 @@ TEST_P(Archiving, AMendedPackStaysInItsVolume) {
   const Attempt& attempt = accepted(trial.submit(decision(AllModules{}, 300ms)));
   trial.faults.stop_etcd(550ms);
   trial.run_for(540ms);
-  const StorageId lost{static_cast<uint32_t>(GetParam())};
+  std::vector<StorageId> with_packs;
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    const auto has_a_pack = [](const auto& file) {
+      return file.first.starts_with("run") && file.second.synced > 0;
+    };
+    if (std::ranges::any_of(trial.cluster.disk(StorageId{node.index}).files, has_a_pack)) {
+      with_packs.emplace_back(node.index);
+    }
+  }
+  ASSERT_FALSE(with_packs.empty());
+  const StorageId lost = with_packs[GetParam() % with_packs.size()];
   trial.faults.lose_disk(lost, Faults::DiskLoss::wiped, 20s);
   ASSERT_EQ(answered(attempt).complete, true);
   size_t mended = 0;
