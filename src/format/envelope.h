@@ -14,10 +14,16 @@ struct Envelope {
   Bytes contents;
 };
 
+/// Release 2f0afab takes a note or bookmark of a later version for none, and would then use run numbers again
+/// after a restore. So what has gained no field since keeps that release's version.
 template <class Value>
 Bytes in_envelope(const Value& value) {
+  constexpr FormatVersion first_with_notes = 4;
   Envelope envelope;
   envelope.contents = encode(value, envelope.version);
+  if (encode(value, first_with_notes).text() == envelope.contents.text()) {
+    envelope.version = first_with_notes;
+  }
   envelope.sum = checksum(envelope.contents.view());
   return encode(envelope);
 }

@@ -11,7 +11,9 @@ from harness.archives import archive, folders
 from harness.archives import contents as archived_files
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
-from harness.folders import contents, put_in_place
+from harness.folders import back_up, contents, put_in_place
+from harness.histories import STORAGE, put_all_in_place, salvage, start_in_doubt
+from harness.last_release import installed, last_release
 from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSIONS, answers, install
 from harness.waiting import eventually
 
@@ -124,6 +126,21 @@ def test_an_archive_a_freed_log_and_dumps_of_an_earlier_version(configured):
     archive(cluster, pair)
     for folder in pair:
         assert archived_files(stored / "a").items() <= archived_files(folder).items()
+
+
+def test_the_last_release_uses_no_run_number_twice_after_going_back_by_the_backup(running):
+    with installed(last_release()):
+        cluster = running(**LAYOUT)
+        cluster.down()
+    backups = {name: back_up(cluster, name) for name in STORAGE}
+    cluster.up()
+    used = cluster.start_run()
+    cluster.down()
+    put_all_in_place(cluster, backups)
+    with installed(last_release()):
+        start_in_doubt(cluster)
+        salvage(cluster)
+        assert cluster.start_run() > used
 
 
 def test_the_pages_of_version_1_get_a_third_copy(upgraded):
