@@ -46,7 +46,7 @@ Result<std::vector<BlobRef>> fetch_packs(Client& client, std::span<const BlobRef
   auto next = packs.begin();
   const auto feed = [&] {
     for (; next != packs.end() && fetch.has_room(); ++next) {
-      fetch.add(client.blobs(), *next, {});
+      fetch.add(client.stored_blobs(), *next, {});
     }
     return Result<>();
   };

@@ -178,7 +178,7 @@ std::unique_ptr<VolumeWalk> VolumeWalk::create(BlobSource& pages, BlobSource& pa
 
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker) {
-  const auto walk = VolumeWalk::create(client.blobs_of(run), client.blobs(), run, extent, taker);
+  const auto walk = VolumeWalk::create(client.blobs_of(run), client.stored_blobs(), run, extent, taker);
   Result<bool> finished = false;
   client.work_until([&] { return (finished = walk->advance()).value_or(true); });
   return finished.map([&](bool /*is_finished*/) { return std::move(*walk).walked(); });

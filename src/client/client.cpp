@@ -74,7 +74,16 @@ Result<std::unique_ptr<Client>> Client::connect(const Config& config, Duration p
 }
 
 Client::Client(const Config& config, Duration patience, std::unique_ptr<SocketWorld> world)
-    : config_(config), patience_(patience), world_(std::move(world)), nodes_(*world_, config) {
+    : config_(config),
+      patience_(patience),
+      world_(std::move(world)),
+      nodes_(*world_, config),
+      salvaged_reads_(
+          *world_, inquiry_patience,
+          {.nodes = [this]() -> BlobSource& { return reads(); },
+           .ask_head =
+               [this] { session().ask_head([this](const Head& head) { salvaged_reads_.note(head); }); },
+           .wake = [this] { world_->post([] {}); }}) {
   const auto route = [this](Peer peer) -> Machine* {
     return session_ && session_->owns(peer) ? static_cast<Machine*>(session_.get()) : &reads_->store();
   };
@@ -86,7 +95,7 @@ Instant Client::step_parts() {
     reads_->replace(open_store());
   }
   see_to_held_reads();
-  if (read_from_folders()) {
+  if (const bool has_read = read_from_folders(); salvaged_reads_.step() || has_read) {
     work_again();
   }
   return std::min(session_ ? session_->step() : never, reads_ ? reads_->store().step() : never);
@@ -163,6 +172,7 @@ void Client::work_until(const std::function<bool()>& done) {
 
 Result<> Client::without_threads(const std::function<Result<>()>& work) {
   wait_for_look_ups();
+  salvaged_reads_.rest();
   return Reader::without_threads(work);
 }
 
@@ -216,9 +226,11 @@ Result<Head> Client::ask_head(bool wants_new_page) {
   if (const UnknownEnd* end = session().unknown_end(); !waited && end != nullptr && end->last) {
     warn_once(
         fmt::format("{}. What is shown ends at log page {}", waited.error().message, end->last->number));
-    return as_last_head(*end->last);
+    answer = as_last_head(*end->last);
+  } else {
+    PLUCK_TRY(waited);
   }
-  PLUCK_TRY(waited);
+  salvaged_reads_.note(answer.value());
   return std::move(*answer);
 }
 

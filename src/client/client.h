@@ -7,6 +7,7 @@
 #include "client/lasting_reads.h"
 #include "client/node_list.h"
 #include "client/reader.h"
+#include "client/salvaged_reads.h"
 #include "client/session.h"
 #include "client/status.h"
 #include "net/socket_world.h"
@@ -55,6 +56,8 @@ class Client final : public Reader {
 
   /// The storage nodes alone. For a run's blobs, see blobs_of(). The client then keeps to these nodes.
   BlobStore& blobs();
+  /// For blobs that the log has on the storage nodes.
+  BlobSource& stored_blobs() { return salvaged_reads_; }
   void work_until(const std::function<bool()>& done) override;
   void work_again() override {
     world_->post([] {});
@@ -77,7 +80,7 @@ class Client final : public Reader {
   /// Fails if no leader answers, and otherwise holds what the leader said.
   Result<Result<>> await_answer(Action action);
   Result<Head> ask_head(bool wants_new_page);
-  BlobSource* storage_nodes() override { return &reads(); }
+  BlobSource* storage_nodes() override { return &salvaged_reads_; }
   LastingReads& reads();
   std::unique_ptr<BlobStore> open_store();
   Instant step_parts();
@@ -94,6 +97,7 @@ class Client final : public Reader {
   NodeList nodes_;
   std::unique_ptr<Session> session_;
   std::optional<LastingReads> reads_;
+  SalvagedReads salvaged_reads_;
   bool has_lent_store_ = false;
   std::unique_ptr<Driver> driver_;
   std::unique_ptr<SocketWorld> status_world_;

@@ -82,7 +82,7 @@ bool LossWatch::audit(Client& client) {
   if (!head || !is_placed(head->place)) {
     return false;
   }
-  LossAudit audit(client.blobs(), *head);
+  LossAudit audit(client.stored_blobs(), *head);
   const Instant began = Clock::now();
   for (bool is_over = false; !is_over;) {
     const Instant publish_at = Clock::now() + publish_every;

@@ -26,7 +26,6 @@ Result<Bytes> OpenArchiveFiles::read(const RunVolumes::File& file, ByteRange ran
   return open->second.read(range);
 }
 
-/// One that is gone from its disk has no entries.
 Result<const BlobIndex*> OpenArchiveFiles::block_of(const RunVolumes::File& file, Blocks& blocks,
                                                     uint64_t number) {
   if (const auto known = blocks.find(number); known != blocks.end()) {
@@ -35,11 +34,9 @@ Result<const BlobIndex*> OpenArchiveFiles::block_of(const RunVolumes::File& file
   const ByteRange index = index_range(file.listed->size, file.listed->blobs).value();
   const uint64_t begin = index.begin + number * block_entries * blob_entry_bytes;
   const Result<Bytes> bytes = read(file, index & ByteRange{begin, begin + block_entries * blob_entry_bytes});
-  if (!bytes && !is_lost(bytes)) {
-    return tl::unexpected(bytes.error());
-  }
+  PLUCK_TRY(bytes);
   ++cached_blocks_;
-  return &(blocks[number] = parse_blob_index(bytes.value_or(Bytes{}).view(), index.begin));
+  return &(blocks[number] = parse_blob_index(bytes->view(), index.begin));
 }
 
 Result<std::optional<BlobEntry>> OpenArchiveFiles::find(const RunVolumes::File& file, const BlobId& id) {
@@ -55,7 +52,7 @@ Result<std::optional<BlobEntry>> OpenArchiveFiles::find(const RunVolumes::File& 
   for (uint64_t skipped = 0; !left.empty();) {
     const uint64_t middle = std::midpoint(left.begin, left.end);
     const Result<const BlobIndex*> block = block_of(file, blocks, middle + skipped);
-    if (!block) {
+    if (!block && !is_lost(block)) {
       otherwise = tl::unexpected(block.error());
     }
     const std::vector<BlobEntry>& entries = block.value_or(&unread)->entries;

@@ -1,11 +1,15 @@
 """What a salvage has not given up stays whole, whether it is on a disk that returns or in the archive."""
 
+import pytest
+
 from harness import blobs
 from harness.archives import logged_packs
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import SMALL, TWO, cut_power, save, start_hosts
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
+from test_archivers import archiving, wait_until_archived  # noqa: F401
 
 
 def save_until_only_two_have_a_pack(cluster):
@@ -54,3 +58,34 @@ def test_a_disk_that_returns_passes_on_its_copies_before_it_is_to_be_emptied(run
     assert cluster.objects("get", "--run", 1, f"1-{len(records)}") == records
     cluster.wait_for_two_copies()
     assert cluster.verifies(1) and not blobs.packs(cluster, 3)
+
+
+@pytest.fixture
+def forgotten(archiving):  # noqa: F811
+    """A cluster whose log no longer knows that run 1 is archived, with that run's decisions and records."""
+    cluster, _ = archiving()
+    lines = save_until_only_two_have_a_pack(cluster)
+    records = cluster.read_run(1).records
+    cluster.kill("storage-2")
+    cluster.stop_run()
+    eventually(lambda: cluster.status()["archived"] == len(records), "the run to be archived")
+    cut_power(cluster)
+    lose_two_disks(cluster)
+    return cluster, lines, records
+
+
+def test_records_are_whole_although_the_log_has_forgotten_their_volume(forgotten):
+    cluster, _, records = forgotten
+    get = "get", "--run", 1, f"1-{len(records)}"
+    assert cluster.objects(*get) == records
+    wait_until_archived(cluster)
+    assert cluster.objects(*get) == records
+    assert not {"data_lost", "archive_trouble"} & set(cluster.status()["alarm_kinds"])
+
+
+@open_bug(846, "a retry after a salvage is told of a loss", always_shows=False)
+def test_retries_call_those_records_complete(forgotten):
+    cluster, lines, _ = forgotten
+    outcomes = cluster.submit(*lines)
+    with known_bug():
+        assert all(outcome.last["complete"] for outcome in outcomes)
