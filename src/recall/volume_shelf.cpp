@@ -1,5 +1,7 @@
 #include "recall/volume_shelf.h"
 
+#include <sys/stat.h>
+
 #include <numeric>
 #include <ranges>
 
@@ -10,6 +12,14 @@ constexpr size_t max_open_volumes = 16;
 constexpr size_t max_shelves = 64;
 /// A scan reads its pages ahead of its packs, and a record may be saved in the next volume's pages.
 constexpr size_t near_volumes = 2;
+
+/// Zeros if it is not there.
+std::array<int64_t, 4> state_of_folder(const std::filesystem::path& folder) {
+  struct stat facts{};
+  stat(folder.c_str(), &facts);
+  return {static_cast<int64_t>(facts.st_dev), static_cast<int64_t>(facts.st_ino), facts.st_ctim.tv_sec,
+          facts.st_ctim.tv_nsec};
+}
 
 }  // namespace
 
@@ -34,7 +44,9 @@ std::optional<size_t> last_begun_by(PageNumber page, size_t count,
 }
 
 void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
-  if (!std::exchange(trouble_, std::nullopt) && place == place_) {
+  const std::array<int64_t, 4> state = state_of_folder(run_path(folder_, place->run));
+  const bool has_changed = std::exchange(listed_as_, state) != state;
+  if (!std::exchange(trouble_, std::nullopt) && place == place_ && !has_changed) {
     return;
   }
   std::vector<Volume> earlier = std::exchange(all_, {});

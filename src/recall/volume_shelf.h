@@ -32,7 +32,8 @@ class VolumeShelf {
   VolumeShelf(const VolumeShelf&) = delete;
   VolumeShelf& operator=(const VolumeShelf&) = delete;
 
-  /// Lists the folder, unless this is the place of the last call, and there has been no trouble since.
+  /// Lists the folder, unless this is the place of the last call, the folder is as it was, and there has been
+  /// no trouble since.
   void turn_to(const std::shared_ptr<const RunPlace>& place);
   const std::shared_ptr<const RunPlace>& place() const { return place_; }
 
@@ -87,7 +88,8 @@ class VolumeShelf {
   std::filesystem::path folder_;
   OpenArchiveFiles& files_;
   std::shared_ptr<const RunPlace> place_;
-  std::vector<Volume> all_;  ///< Ascending. The next two are its parts.
+  std::array<int64_t, 4> listed_as_{};  ///< The run's folder: its disk, its inode and its time of change.
+  std::vector<Volume> all_;             ///< Ascending. The next two are its parts.
   std::span<Volume> volumes_;
   std::span<Volume> dumps_;  ///< Their pages are in no order with the others'.
   /// Why a listing or a manifest could not be read, if that may pass. Nothing is then called lost.

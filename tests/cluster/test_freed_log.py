@@ -91,7 +91,7 @@ def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(r
     assert_takes_data(cluster)
 
 
-def test_a_retry_of_a_freed_decision_gets_its_record_or_unknown(running):
+def with_a_freed_decision(running):
     cluster = running(**SMALL)
     first = decision("first", modules="all")
     assert retried(cluster, first) == ("saved", 1, 1)
@@ -99,6 +99,11 @@ def test_a_retry_of_a_freed_decision_gets_its_record_or_unknown(running):
     cluster.pluck("run", "roll")
     archive(cluster, pair := folders(cluster))
     await_freed(cluster, pair[0], 1)
+    return cluster, pair, first
+
+
+def test_a_retry_of_a_freed_decision_gets_its_record_or_unknown(running):
+    cluster, pair, first = with_a_freed_decision(running)
     assert retried(cluster, first) == ("saved", 1, 1)
     assert cluster.results({**first, "key": "new"}, {**first, "modules": [0]}) == ["too_late", "conflict"]
 
@@ -111,6 +116,17 @@ def test_a_retry_of_a_freed_decision_gets_its_record_or_unknown(running):
     (outcome,) = cluster.submit(first, timeout=PATIENCE_S)
     assert outcome.result == "unknown" and "archive" in outcome.last["detail"]
     assert retried(cluster, decision("next")) == ("saved", 2, 1)
+
+
+def test_a_retry_gets_its_record_as_soon_as_the_folders_are_back(running):
+    cluster, pair, first = with_a_freed_decision(running)
+    away = {folder: folder.rename(folder.with_suffix(".away")) for folder in pair}
+    cut_power(cluster)
+    cluster.up()
+    assert [outcome.result for outcome in cluster.submit(first, timeout=PATIENCE_S)] == ["unknown"]
+    for folder, place in away.items():
+        place.rename(folder)
+    assert [outcome.result for outcome in cluster.submit(first, timeout=PATIENCE_S)] == ["saved"]
 
 
 def test_readers_go_on_when_their_pages_and_their_head_are_freed_and_a_node_is_down(running):
