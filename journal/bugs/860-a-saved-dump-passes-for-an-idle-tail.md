@@ -10,6 +10,10 @@ Status: fixed
 
 **Fix.** `Unfinished` lists all of that from the log's state. A tail is idle only if the list is empty. `down` and the archive's lag use the same list.
 
-**Test.** `test_pages_that_saved_a_dump_do_not_pass_for_idle_ones`.
+**The salvage** gave the same empty record. Giving up every open dump, as is done for ordinary triggers, was rejected. A dump is open for hours and a lost tail is usually milliseconds, so that would nearly always
+throw away a supernova that had no record. Instead a salvage puts the open dumps in `LogState::damaged`. One that turns out complete is saved as before. One of which nothing is left gets no record, and its retries
+end in `unknown`. One that is left in part is saved with its gaps, and `verify` names it for as long as the cluster has that page. That record may still be a second one, with fewer samples than the lost first.
+
+**Test.** `test_a_dump_whose_pages_and_samples_are_lost_gets_no_second_record`.
 
 **Cost.** With an archive, a volume nearly always waits at `down`. If the disks of the last two hosts to go down are then lost, the start now needs `pluck salvage`.

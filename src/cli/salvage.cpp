@@ -101,7 +101,7 @@ void describe_lost_tail(const SalvagePlan& plan) {
         "An open run ends where the log now does, and its unsaved triggers {}.\n",
         plan.saves_unsaved                    ? "are saved, since no page is missing"
         : plan.last->state.dumps.open.empty() ? "get no record"
-                                              : "get no record, but for the open dumps");
+                                              : "get no record, but for dumps of which samples are left");
   }
   if (plan.excluded) {
     fmt::print("The exclusions are taken from the hosts' notes; `pluck exclude` shows them.\n");

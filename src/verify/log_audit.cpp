@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "records/dump_search.h"
+
 namespace pluck {
 namespace {
 
@@ -104,6 +106,12 @@ void LogAudit::check_page(const Page& page) {
   for (const Saved& saved : body->saved) {
     if (run_of(saved.trigger) == run_.number) {
       check_saved(number_of(saved.trigger), saved.missing.empty());
+      if (state.damaged.exact.contains(saved.trigger) &&
+          find_dump_entry(body->events, page.header.number, saved.trigger)) {
+        report_.faults.add(
+            fmt::format("dump {} has gaps, and may have been saved with those samples before the salvage",
+                        number_of(saved.trigger)));
+      }
     }
   }
   std::erase_if(body->saved,

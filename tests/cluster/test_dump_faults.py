@@ -5,7 +5,7 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
 from harness.disks import ImageDisk, keep_mounts_private
-from harness.histories import SMALL, SMALL_DETECTOR, assert_in_doubt, start_hosts
+from harness.histories import SMALL, SMALL_DETECTOR, assert_in_doubt, salvage, start_hosts
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now, sleep_until
 
@@ -78,7 +78,7 @@ def test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules(runn
 
 
 def lose_the_pages_that_saved_a_dump(running):
-    """Server a has a clean end in which the dump is open. Returns its decision, and the other two disks."""
+    """Server a has a clean end in which the dump is open. The other two save it, and lose their disks."""
     hosts = {host: list(THREE_SERVERS[host]) for host in "abc"}
     hosts["b"].append("readout-0")
     hosts["c"].append("monitor-0")
@@ -86,28 +86,26 @@ def lose_the_pages_that_saved_a_dump(running):
     line = dump("supernova", 4)
     client = accepted(cluster, line)
     assert eventually(lambda: holders(cluster) - {"storage-1"}, "a second copy") == {"storage-2"}
-    restart = cluster.kill("storage-2")
+    restart = cluster.kill("storage-2")  # Its second copies go elsewhere only after half a minute.
     assert "still draining" in cluster.pluck("down", "--host", "a").stderr
     restart()
     (outcome,) = client.finish()
     assert outcome.result == "saved" and outcome.last["complete"]
     for host in "bc":
         cluster.pluck("down", "--host", host)
-    lost = {name: cluster.folder(name).rename(cluster.root / name) for name in ("storage-1", "storage-2")}
+    cluster.wipe("storage-1", "storage-2")
     start_hosts(cluster)
+    return cluster, line
+
+
+def test_a_dump_whose_pages_and_samples_are_lost_gets_no_second_record(running):
+    cluster, line = lose_the_pages_that_saved_a_dump(running)
     assert_in_doubt(cluster)
-    return cluster, line, lost
-
-
-def test_pages_that_saved_a_dump_do_not_pass_for_idle_ones(running):
-    cluster, line, lost = lose_the_pages_that_saved_a_dump(running)
-    restart = cluster.kill(*lost)
-    cluster.wipe(*lost)
-    for name, folder in lost.items():
-        folder.rename(cluster.folder(name))
-    restart()
-    (outcome,) = cluster.submit(line)
-    assert outcome.trigger == (1, 1) and outcome.last["complete"]
+    salvage(cluster)
+    assert cluster.results(line) == ["unknown"]
+    assert cluster.results(line) == ["unknown"] and not cluster.status()["dumps"]
+    assert not cluster.objects("list", "--run", 1, expect=None)
+    assert "trigger 1 has no record" in cluster.pluck("verify", "--run", 1, expect=1).stderr
 
 
 def test_a_dump_is_incomplete_although_another_ones_gaps_fill_their_list(running):

@@ -222,6 +222,13 @@ void Ledger::check_dumps(const LogState& state) {
   }
   for (const TriggerId id : dumps_) {
     const OpenDump* open = find_dump(state, id);
+    // A salvage has left nothing of it.
+    if (const LoggedTrigger* dump = find(id); dump != nullptr && !dump->saved_at && open == nullptr &&
+                                              state.salvaged_at && state.damaged.exact.contains(id)) {
+      by_name_.erase({dump->accepted.decision.key, dump->accepted.decision.t});
+      triggers_.erase(id);
+      --unsaved_;
+    }
     const auto found = triggers_.find(id);
     const bool is_unsaved = found != triggers_.end() && !found->second.saved_at;
     if (findings_.require(is_unsaved == (open != nullptr), "one record", "the log's state is wrong about {}",

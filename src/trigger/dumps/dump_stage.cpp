@@ -5,6 +5,16 @@
 namespace pluck {
 namespace {
 
+bool lacks_all(const OpenDump& dump, std::span<const Gap> gaps) {
+  uint64_t samples = 0;
+  for (const Gap& gap : gaps) {
+    samples += gap.range.size();
+  }
+  const Geometry& detector = detector_of(dump);
+  return !gaps.empty() && samples * detector.sample_bytes() ==
+                              detector.module_bytes(samples_of(dump)) * dump.accepted.modules.size();
+}
+
 void note_size(LogState& state, VolumeId id, std::span<const ShareContents* const> shares) {
   std::vector<LoggedVolume>& listed = state.volumes.dumps;
   if (const auto volume = std::ranges::find(listed, id, &LoggedVolume::id); volume != listed.end()) {
@@ -132,7 +142,19 @@ void DumpStage::log_a_record() {
     const TriggerId trigger = dump.accepted.trigger;
     auto [saved, missing] = record_of(dump, *contents);
     Unanswered& answers = unanswered_.at(trigger);
+    if (log_.state().damaged.exact.contains(trigger) && lacks_all(dump, missing)) {
+      spdlog::error("nothing is left of the dump that is trigger {} of run {}", number_of(trigger),
+                    run_of(trigger));
+      std::erase_if(log_.change_state().dumps.open,
+                    [=](const OpenDump& each) { return each.accepted.trigger == trigger; });
+      answers.saved_in = log_.draft_page();
+      answers.has_record = false;
+      return;
+    }
     answers.is_complete = missing.empty();
+    if (answers.is_complete) {
+      log_.change_state().damaged.exact.remove({trigger, trigger + 1});
+    }
     if (answers.is_complete && !samples_of(dump).empty()) {
       // It may have been accepted with a larger detector.
       const ModuleList& modules = dump.accepted.modules;
@@ -147,20 +169,31 @@ void DumpStage::log_a_record() {
   }
 }
 
+void DumpStage::tell_the_end(TriggerId trigger, const Unanswered& dump) {
+  if (!dump.has_record) {
+    for (const Waiter waiter : dump.waiters) {
+      parts_.sessions.tell_unknown(waiter);
+    }
+    parts_.keys.give_up(dump.decision);
+    return;
+  }
+  spdlog::info("the dump that is trigger {} of run {} is saved", number_of(trigger), run_of(trigger));
+  for (const Waiter waiter : dump.waiters) {
+    parts_.sessions.tell_saved(waiter, trigger, dump.is_complete);
+  }
+  parts_.keys.mark_saved(dump.decision, dump.is_complete);
+}
+
 bool DumpStage::answer(TriggerId trigger, Unanswered& dump) {
   if (dump.saved_in && log_.has_reached({.page = *dump.saved_in})) {
-    spdlog::info("the dump that is trigger {} of run {} is saved", number_of(trigger), run_of(trigger));
-    for (const Waiter waiter : dump.waiters) {
-      parts_.sessions.tell_saved(waiter, trigger, dump.is_complete);
-    }
-    parts_.keys.mark_saved(dump.decision, dump.is_complete);
+    tell_the_end(trigger, dump);
     if (!has_open_dump(log_.committed_state(), dump.volume)) {
       book_.plan(dump.volume);
     }
     return true;
   }
   if (!dump.saved_in && !dump.is_announced && log_.has_reached({.page = dump.accepted_in}) &&
-      book_.volumes().at(dump.volume).is_secured()) {
+      book_.volumes().at(dump.volume).is_secured() && !log_.state().damaged.exact.contains(trigger)) {
     dump.is_announced = true;
     for (const Waiter waiter : dump.waiters) {
       parts_.sessions.tell_accepted(waiter, trigger);

@@ -16,6 +16,10 @@ namespace pluck {
 /// gives the same orders again.
 ///
 /// The record is logged only once all has two copies, in the page that takes the dump off the list (T2, B2).
+///
+/// A page that a salvage gave up may have had a dump's record. Such a dump is in LogState::damaged unless it
+/// turns out complete. It gets another record only to keep the samples that are left, and none if there are
+/// none.
 class DumpStage {
  public:
   struct Parts {
@@ -49,6 +53,7 @@ class DumpStage {
     VolumeId volume;
     PageNumber accepted_in;  ///< Or the later page that says which hosts have its order.
     std::optional<PageNumber> saved_in;
+    bool has_record = true;  ///< In that page.
     bool is_complete = false;
     bool is_announced = false;
     std::vector<Waiter> waiters;
@@ -59,6 +64,7 @@ class DumpStage {
   Instant review();
   void note_progress();
   void log_a_record();
+  void tell_the_end(TriggerId trigger, const Unanswered& dump);
   /// True once it is saved.
   bool answer(TriggerId trigger, Unanswered& dump);
 

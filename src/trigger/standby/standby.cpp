@@ -244,6 +244,11 @@ void Standby::claim(const Office& desired) {
             if (is_salvage(desired.epoch, mandate_->ledger.header) &&
                 !desired.bequest.value_or(Bequest{}).is_whole) {
               mandate_->ledger.give_up({{}, trigger_id(mandate_->ledger.header.state.run + 1, 0)});
+              // Dumps go on, since their samples may be on the disks, and cannot be taken again.
+              LogState& state = mandate_->ledger.header.state;
+              for (const OpenDump& dump : state.dumps.open) {
+                state.damaged.add(dump.accepted.trigger);
+              }
             }
             return;
           }
