@@ -1,0 +1,58 @@
+"""What is set aside for an accepted dump stays its own."""
+
+from checker.detector import SECOND, Detector
+from harness import blobs
+from harness.client import decision, window
+from harness.disks import SmallDisk
+from harness.histories import SMALL
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import now, sleep_until
+from test_dump_faults import accepted, dump
+
+
+@open_bug(875, "a later trigger takes a dump's hold")
+def test_a_later_trigger_leaves_a_dump_its_hold(running):
+    cluster = running(**SMALL, settings={"detector.hold_s": 6})
+    client = accepted(cluster, dump("supernova", 10))
+    readout = cluster.pids("readout-0")
+    begin = now() + 5 * SECOND
+    accepted(cluster, window("later", begin, begin + 5 * SECOND, send=now()))
+    resume = cluster.fail("pause", pids=readout)
+    sleep_until(now() + 6 * SECOND)
+    resume()
+    (outcome,) = client.finish()
+    with known_bug():
+        assert outcome.last["complete"]
+
+
+@open_bug(876, "another program takes a dump's room")
+def test_another_program_leaves_a_dump_its_room(configured, cleanup):
+    detector = Detector(modules=1, channels=64, sample_period_ns=20_000, buffer_s=1)
+    cluster = configured(detector=detector, readouts=1, builders=1, settings={"detector.hold_s": 1})
+    disks = [cleanup.enter_context(SmallDisk(cluster.folder(name), 600)) for name in cluster.names("storage")]
+    cluster.up()
+    cluster.start_run()
+    line = dump("supernova", 20)
+    client = accepted(cluster, line)
+    while now() < line["t"] + line["after"] + 3 * SECOND:
+        for disk in disks:
+            disk.fill()
+        sleep_until(now() + SECOND // 5)
+    for name in cluster.names("storage"):
+        (cluster.folder(name) / "filler").unlink()
+    (outcome,) = client.finish()
+    with known_bug():
+        assert outcome.last["complete"]
+
+
+@open_bug(877, "every page repeats the hits of open dumps")
+def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):
+    cluster = running(**SMALL)
+    hits = [{"link": n % 4, "t": now() + n, "charge": 4000 + n} for n in range(1000)]
+    for n in range(4):
+        accepted(cluster, decision(f"sn{n}", after=200 * SECOND, dump=True, activity={"hits": hits}))
+    assert cluster.results(decision("beside them")) == ["saved"]
+    cluster.kill_everything()
+    page = blobs.page_with(cluster, "beside them")
+    with known_bug():
+        assert len(page.data) < 16_384
