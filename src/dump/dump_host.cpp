@@ -31,7 +31,12 @@ DumpHost::DumpHost(World& world, const Config& config, uint32_t readout, DumpSou
   serial_ = standing.serial;
   led_since_ = standing.led_since;
   stores_.set_retired(standing.retired);
-  for (const StandingShare& share : standing.shares) {
+  const Uptime now = world_.uptime();
+  const bool is_same_boot = now.boot != 0 && now.boot == standing.stored_at.boot;
+  const Duration outage =
+      is_same_boot ? std::clamp(now.length - standing.stored_at.length, 0ns, longest_wait) : 0ns;
+  for (StandingShare share : standing.shares) {
+    share.schedule = share.schedule.after(outage);
     if (share.unwritten.empty()) {
       dropped_.push_back(share);
     } else {
@@ -118,7 +123,7 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
                                 std::clamp(order.ends_in, -longest_wait, longest_wait));
   }
   for (const auto& [name, share] : before) {
-    dropped_.push_back({name, share.synced(), {}, share.clock().schedule()});
+    dropped_.push_back({name, share.synced(), {}, share.clock().schedule(), {}, share.written().stretches()});
     has_changed_ = true;
   }
   secure();
@@ -138,11 +143,16 @@ void DumpHost::secure() {
     dropped_.pop_front();
   }
   StandingOrders standing{as_of_, serial_, led_since_, stores_.retired(), {dropped_.begin(), dropped_.end()}};
+  standing.stored_at = world_.uptime();
   std::map<ModuleId, SampleSet> claims;
   for (const auto& [name, share] : shares_) {
     if (name.readout == readout_) {
-      standing.shares.push_back(
-          {name, share.synced(), share.unwritten().stretches(), share.clock().schedule()});
+      standing.shares.push_back({name,
+                                 share.synced(),
+                                 share.unwritten().stretches(),
+                                 share.clock().schedule(),
+                                 {},
+                                 share.written().stretches()});
     }
     for (const auto& [link, samples] : share.claimed().sets()) {
       claims[tools_.config.detector.module_of(link)].add(samples);
@@ -150,6 +160,11 @@ void DumpHost::secure() {
   }
   tools_.source.claim(std::move(claims));
   is_secured_ = store_standing_orders(standing, layout_, memory_);
+  // Without these, the next process only writes again what the rings still have.
+  for (auto share = standing.shares.begin(); !is_secured_ && share != standing.shares.end(); ++share) {
+    share->written.clear();
+    is_secured_ = store_standing_orders(standing, layout_, memory_);
+  }
 }
 
 DumpReports DumpHost::reports() const {

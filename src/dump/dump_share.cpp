@@ -33,7 +33,7 @@ DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
       writer_(std::in_place, tools, census_, clock_, name_, ManifestChain{}, known.synced.value_or(0)),
       copied_at_(began_) {
   if (known.synced != 0U) {
-    search_ = {SamplesByLink(known.unwritten), tools.world.clock()};
+    search_ = {SamplesByLink(known.unwritten), SamplesByLink(known.written)};
   } else {
     synced_ = 0;
   }
@@ -43,25 +43,58 @@ void DumpShare::order(Terms terms, Duration ends_in) {
   if (terms != terms_) {
     terms_ = std::move(terms);
     clock_.order(terms_.has_rings ? terms_.wanted : SamplesByLink{}, ends_in);
+    if (search_ && terms_.has_rings) {
+      const int64_t buffer = tools_.config.buffer / tools_.config.detector.sample_period;
+      for (const auto& [link, samples] : terms_.wanted.sets()) {
+        search_->oldest[link] = tools_.source.ring_of(link).written() - buffer;
+      }
+      for (const LinkStretch& claimed : unwritten_.stretches()) {
+        search_->unwritten.add(claimed);
+      }
+    }
     follow_writer();
   }
-  writer_->want(to_write());
 }
 
+/// A gap would hide an earlier writer's samples. So during a search it leaves out what is known to be
+/// written, and whatever these rings cannot give. No clock has a say in that (T5).
 SamplesByLink DumpShare::to_write() const {
   if (!terms_.has_rings || !search_) {
     return terms_.has_rings ? terms_.wanted : SamplesByLink{};
   }
-  const Geometry& detector = tools_.config.detector;
-  const SampleIndex present = detector.sample_from(search_->began);
-  const SampleIndex oldest = detector.sample_from(search_->began - tools_.config.buffer);
-  SamplesByLink in_doubt;
+  SamplesByLink in_doubt = search_->written;
   for (const auto& [link, samples] : terms_.wanted.sets()) {
-    const SampleIndex started = tools_.source.ring_of(link).started();
-    in_doubt.add(link,
-                 {SampleIndex{0}, started > SampleIndex{0} ? std::clamp(started, oldest, present) : present});
+    const auto [used, newest] = tools_.source.ring_of(link).course();
+    SampleSet unused;
+    unused.add({SampleIndex{0}, newest > SampleIndex{0} ? newest : samples.ranges.back().end});
+    unused = unused - used;
+    unused.add({SampleIndex{0}, search_->oldest.at(link)});
+    for (const SampleRange range : unused.ranges) {
+      in_doubt.add(link, range);
+    }
   }
   return terms_.wanted - (in_doubt - search_->unwritten);
+}
+
+SamplesByLink DumpShare::written() const {
+  SamplesByLink all = search_ ? search_->written : SamplesByLink{};
+  for (const LinkStretch& stretch : writer_->chain().covered().stretches()) {
+    all.add(stretch);
+  }
+  return all;
+}
+
+/// The samples that a search has put off, and that their links may yet deliver.
+SamplesByLink DumpShare::awaited() const {
+  SamplesByLink samples;
+  const SamplesByLink put_off =
+      search_ && terms_.has_rings ? terms_.wanted - to_write() - written() : samples;
+  for (const auto& [link, set] : put_off.sets()) {
+    for (const SampleSet open = set - clock_.settled(link); const SampleRange range : open.ranges) {
+      samples.add(link, range);
+    }
+  }
+  return samples;
 }
 
 bool DumpShare::is_covered() const {
@@ -71,8 +104,6 @@ bool DumpShare::is_covered() const {
 /// For a new writer, a new head, new terms, or the end of the search.
 void DumpShare::follow_writer() {
   const ManifestChain& chain = writer_->chain();
-  writer_->want(to_write());
-  unwritten_ = to_write() - chain.covered();
   followed_head_ = chain.head() ? std::optional(chain.head()->blob.id) : std::nullopt;
   if (!search_ && followed_head_) {
     synced_ = DumpSeries::count_of(*followed_head_) + 1;
@@ -84,10 +115,14 @@ void DumpShare::follow_writer() {
   walk_.reset();
 }
 
-/// A link may return to the times that it has leapt over.
+/// A link may start, leap, or return to the times that it has leapt over.
 void DumpShare::follow_links() {
-  SamplesByLink claimed = clock_.worth_claiming(unwritten_);
-  has_changed_ = has_changed_ || claimed != claimed_;
+  const SamplesByLink wanted = to_write();
+  writer_->want(wanted);
+  SamplesByLink unwritten = wanted - writer_->chain().covered();
+  SamplesByLink claimed = clock_.worth_claiming(unwritten);
+  has_changed_ = has_changed_ || unwritten != unwritten_ || claimed != claimed_;
+  unwritten_ = std::move(unwritten);
   claimed_ = std::move(claimed);
 }
 
@@ -108,6 +143,7 @@ void DumpShare::review() {
   writer_->blobs().review();
   follow_links();
   if (search_) {
+    clock_.look();
     search();
   }
   if (writer_->is_idle() && (!search_ || is_covered())) {
@@ -236,12 +272,12 @@ void DumpShare::walk() {
 }
 
 ShareReport DumpShare::report() const {
-  ShareReport report{.share = name_, .is_written = unwritten_.empty()};
+  const uint64_t left = (to_write() - writer_->chain().covered()).samples() + awaited().samples();
+  ShareReport report{.share = name_, .is_written = left == 0};
   const Instant now = tools_.world.now();
   const RangeSet<BlobId>& blobs = writer_->chain().blobs();
   const uint64_t single = count_of(blobs - census_.with_two_copies());
-  report.written_bytes =
-      (terms_.wanted.samples() - unwritten_.samples()) * tools_.config.detector.sample_bytes();
+  report.written_bytes = (terms_.wanted.samples() - left) * tools_.config.detector.sample_bytes();
   report.copied_bytes = single == 0 ? report.written_bytes
                                     : report.written_bytes / count_of(blobs) * (count_of(blobs) - single);
   if (!writer_->is_idle()) {

@@ -35,6 +35,8 @@ class DumpShare {
   const SamplesByLink& unwritten() const { return unwritten_; }
   /// As much of those as is worth a claim.
   const SamplesByLink& claimed() const { return claimed_; }
+  /// What manifests are known to have, found or not.
+  SamplesByLink written() const;
   /// How many manifests there are, if that is known. None of them has any of unwritten().
   std::optional<uint32_t> synced() const { return synced_; }
   const ShareClock& clock() const { return clock_; }
@@ -54,13 +56,15 @@ class DumpShare {
 
   struct Search {
     SamplesByLink unwritten;
-    DetectorTime began;
+    SamplesByLink written;
+    std::map<LinkId, SampleIndex> oldest;  ///< In each buffer, when the terms last changed.
     std::set<BlobId> joined;
   };
 
   void review();
   void search();
   SamplesByLink to_write() const;
+  SamplesByLink awaited() const;
   bool is_covered() const;
   void follow_writer();
   void follow_links();

@@ -4,8 +4,7 @@
 
 namespace pluck {
 
-/// How far a share's time has come by the steady clock alone. A later process goes on from there, as if no
-/// time had passed in between.
+/// How far a share's time has come by the steady clock alone. A later process goes on from there.
 struct ShareSchedule {
   DetectorTime end;       ///< Of the samples.
   DetectorTime present;   ///< Counted from the time that the order came at.

@@ -1,6 +1,11 @@
 #include "dump/standing_orders.h"
 
 namespace pluck {
+namespace {
+
+constexpr FormatVersion first_version_with_dumps = 4;
+
+}  // namespace
 
 StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory) {
   Decoder decoder(layout.dump_orders[layout.dump_version.in(memory).front() & 1].in(memory));
@@ -9,7 +14,13 @@ StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory) {
   decoder.get(sum);
   decoder.get(encoded);
   const bool is_intact = decoder.ok() && checksum(encoded.view()) == sum;
-  return (is_intact ? decode<StandingOrders>(encoded.view()) : std::nullopt).value_or(StandingOrders{});
+  // They name no version, and the process before may have been of the last release.
+  for (FormatVersion version = newest_version; is_intact && version >= first_version_with_dumps; --version) {
+    if (std::optional<StandingOrders> orders = decode<StandingOrders>(encoded.view(), version)) {
+      return std::move(*orders);
+    }
+  }
+  return {};
 }
 
 bool store_standing_orders(const StandingOrders& orders, const HoldLayout& layout, Memory memory) {

@@ -3,6 +3,7 @@
 // Like the Keep they have two copies, and take effect by the store of one word.
 #pragma once
 
+#include "core/uptime.h"
 #include "dump/share_clock.h"
 #include "format/dump_messages.h"
 #include "ring/layout.h"
@@ -14,6 +15,9 @@ struct StandingShare {
   std::optional<uint32_t> synced;      ///< As in DumpShare.
   std::vector<LinkStretch> unwritten;  ///< If there are none, the share waits for the leader's next word.
   ShareSchedule schedule;
+
+  Since<5> version_5;
+  std::vector<LinkStretch> written;  ///< What synced manifests have.
 };
 
 struct StandingOrders {
@@ -22,6 +26,9 @@ struct StandingOrders {
   std::optional<DetectorTime> led_since;  ///< The first orders of this era, by the host's clock.
   std::vector<StorageId> retired;
   std::vector<StandingShare> shares;  ///< With the last few that have been left out, since they may return.
+
+  Since<5> version_5;
+  Uptime stored_at;
 };
 
 /// Empty if there are none, or they are damaged.

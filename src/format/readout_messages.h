@@ -78,6 +78,9 @@ struct Recorded {
   RangeSet<DetectorTime> times;
   /// Then they are older than any rings that have not had a Keep.
   bool is_from_before_cold_start = false;
+
+  Since<5> version_5;
+  bool has_triggers = false;  ///< Whether the log has ever accepted one.
 };
 
 /// The leader's claims: all that unsaved triggers up to `through` need from this node, in whole frames,

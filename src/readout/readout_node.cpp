@@ -79,7 +79,7 @@ class ReadoutNode final : public Machine {
     if (!server_.is_valid(fetch)) {
       return false;
     }
-    meet_cluster(fetch.last_trigger);
+    meet_cluster(fetch.last_trigger != TriggerId{});
     for (const Piece& piece : fetch.pieces) {
       claim(fetch, piece);
     }
@@ -97,7 +97,7 @@ class ReadoutNode final : public Machine {
     if (claims_.is_outdated(keep) || assembler_.is_outdated(keep)) {
       return true;
     }
-    meet_cluster(keep.through);
+    meet_cluster(keep.through != TriggerId{} || keep.recorded.has_triggers);
     rescuer_.note_lead(keep.lead);
     if (!links_.all().empty()) {
       reuse_mark_.note_recorded(keep.recorded, links_.all(), world_.now(), clock());
@@ -117,16 +117,20 @@ class ReadoutNode final : public Machine {
   }
 
   bool handle(Peer peer, const DumpOrders& orders) {
+    // Eras have no order. Only Keeps tell a deposed leader from that of a restored history.
+    if (orders.as_of.place.epoch < claims_.keep().epoch) {
+      return true;
+    }
     if (!orders.orders.empty()) {
-      meet_cluster(trigger_id(run_of(orders.orders.front().share.volume), 1));
+      meet_cluster(true);
     }
     return dumps_.obey(peer, orders);
   }
 
   /// If there were triggers before these rings, it is not the links' fault that earlier samples are missing.
-  void meet_cluster(TriggerId last_trigger) {
+  void meet_cluster(bool has_triggers) {
     if (lost_before_.load(std::memory_order_relaxed) == 0) {
-      lost_before_ = last_trigger == TriggerId{} ? -1 : config_.detector.sample_from(clock()).value;
+      lost_before_ = has_triggers ? config_.detector.sample_from(clock()).value : -1;
     }
   }
 

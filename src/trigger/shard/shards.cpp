@@ -279,6 +279,8 @@ void Shards::renew_facts(const RecordedTimes& recorded, bool is_review) {
       context_.blobs.unheard(),
       recorded.all(),
       recorded.ends_by_node()};
+  facts.recorded.has_triggers =
+      state.last_record_bytes > 0 || state.dumps.volumes > 0 || !state.recorded.empty();
   facts_ = std::make_shared<const ShardFacts>(std::move(facts));
 }
 

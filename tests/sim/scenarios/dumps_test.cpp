@@ -90,6 +90,30 @@ TEST_P(Dumps, OutlastATakeoverAHandoverAndAStallOfAllTriggerNodes) {
   EXPECT_EQ(answered(trial.submit(attempt.decision)).trigger, attempt.trigger);
 }
 
+TEST_P(Dumps, KeepTheirHoldWhenALeaderOfAnEarlierEraWakesUp) {
+  Config config = small_config();
+  config.hold = 10s;
+  Trial& trial = begin(config);
+  trial.faults.pause(trial.leader().id, 25s);
+  trial.faults.replace_etcd(10ms);
+  trial.run_for(19s);
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  knock_out_all(Role::storage, 7s);
+  EXPECT_THAT(gaps_of(answered(attempt, 60s)), IsEmpty());
+}
+
+TEST_P(Dumps, BlameNoLinkForWhatAPowerCutTook) {
+  Trial& trial = begin();
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  trial.run_for(3s);
+  const SampleIndex last = trial.config.detector.sample_from(trial.loop.clock());
+  cut_all_power(trial);
+  std::vector<Gap> gaps = gaps_of(answered(attempt, 60s));
+  std::erase_if(gaps, [&](const Gap& gap) { return !gap.range.contains(last); });
+  EXPECT_EQ(gaps.size(), trial.config.detector.links());
+  EXPECT_THAT(gaps, Each(Field(&Gap::reason, GapReason::overwritten)));
+}
+
 TEST_P(Dumps, ARetryAtOnceAfterATakeoverFindsTheSavedOne) {
   Trial& trial = begin();
   const Attempt& attempt = answered(trial.submit(dump(1ms)));

@@ -370,6 +370,50 @@ TEST(Dump, WaitsAfterAPowerCutForARetiredNodeThatHasNotPassedItOn) {
   expect_complete(rig);
 }
 
+TEST(Dump, ARestartedWriterListsNoGapOverWhatItHasYetToFind) {
+  DumpRig rig;
+  rig.order(0s, 10s);
+  rig.loop.run_for(10s);
+  rig.is_led = false;
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.world(node).pause();
+  }
+  rig.readout().crash();
+  rig.start_readout();
+  rig.loop.run_for(7s);
+  rig.is_led = true;
+  rig.loop.run_for(1s);
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.world(node).resume();
+  }
+  expect_complete(rig);
+}
+
+TEST(Dump, IsNotCalledWrittenAfterARebootWithTheClockAhead) {
+  DumpRig rig;
+  rig.order(0s, 30s);
+  rig.loop.run_for(4s);
+  rig.cut_power();
+  rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, 1h);
+  rig.start_readout();
+  EXPECT_FALSE(rig.loop.run_until([&] { return rig.share && rig.share->is_written; }, 25s));
+  EXPECT_TRUE(rig.gets_written());
+}
+
+TEST(Dump, ASilentLinkTakesNoHoldFromItsNeighbourAfterARestart) {
+  DumpRig rig;
+  rig.silent = {0};
+  rig.order(0s, 40s);
+  for (int outage = 0; outage < 3; ++outage) {
+    rig.loop.run_for(8s);
+    rig.readout().crash();
+    rig.loop.run_for(outage < 2 ? 3s : 4s);
+    rig.start_readout();
+  }
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), Each(Field(&Gap::link, LinkId{0})));
+}
+
 TEST(Dump, AnHourThatHasLeftTheRingsIsListedAtOnce) {
   DumpRig rig;
   const SampleIndex oldest = rig.sample_in(-rig.config.buffer);
