@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Only the modules that still exist are noted, and `RecordedTimes::add` asserts that. The other state that outlives a change was read for the same mistake: unsaved triggers, `behind`, `skipping`, `excluded`, `recorded_lags`, the office's silent nodes, and a dump's shares and room. Each is already bounded where it is used.
 
-**Test.** `test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules`. So small an overrun shows only by the assertion, or under a sanitizer.
+**Test.** `test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules`.
 
 **Cost.** One comparison for each complete record.

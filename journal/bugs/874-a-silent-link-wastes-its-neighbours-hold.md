@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The time goes on by the host's uptime. The first try used the steady clock, which the simulator rightly gives each process anew, and dumps ended early there. A silent link's last `link_wait_s` is still claimed, and shortens the outage that its module bears by as much.
 
-**Test.** `Dump.ASilentLinkTakesNoHoldFromItsNeighbourAfterARestart`.
+**Test.** `test_a_silent_link_takes_no_hold_from_its_neighbour_after_restarts`. Simulated hosts have no uptime.
 
 **Cost.** A field in version 5 of the standing orders.

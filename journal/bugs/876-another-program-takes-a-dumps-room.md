@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried. The storage nodes would have to allocate up to terabytes before `accepted`, while the writers begin at once.
 
-**Test.** `test_another_program_leaves_a_dump_its_room`, which is expected to fail.
+**Test.** `test_another_program_leaves_a_dump_its_room`, which is expected to fail. It showed in one of two runs, probably since so small a dump can fit the room that the nodes have allocated anyway.

@@ -63,14 +63,17 @@ def holders(cluster):
 
 
 def test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules(running):
-    cluster = running(**SMALL)
+    def detector(modules):
+        return Detector(modules, links_per_module=1, channels=1, sample_period_ns=MS, buffer_s=4)
+
+    cluster = running(**{**SMALL, "detector": detector(1500)})
     line = dump("supernova", 4)
     client = accepted(cluster, line)
     # Its second copies go elsewhere only after half a minute.
     cluster.kill(*eventually(lambda: holders(cluster) - {"storage-0"}, "a second copy"))
     cluster.down()
     client.process.kill()
-    cluster.reconfigure(detector=Detector(modules=1, buffer_s=2))
+    cluster.reconfigure(detector=detector(150))
     cluster.up()
     eventually(lambda: not cluster.status()["dumps"], "the dump to be saved")
     assert [record["complete"] for record in cluster.objects("list", "--run", 1)] == [True]
@@ -102,8 +105,10 @@ def test_a_dump_whose_pages_and_samples_are_lost_gets_no_second_record(running):
     cluster, line = lose_the_pages_that_saved_a_dump(running)
     assert_in_doubt(cluster)
     salvage(cluster)
-    assert cluster.results(line) == ["unknown"]
-    assert cluster.results(line) == ["unknown"] and not cluster.status()["dumps"]
+    for _ in range(2):  # While the leader looks for its samples, and afterwards.
+        (outcome,) = cluster.submit(line, timeout=30)
+        assert outcome.result == "unknown" and "lost" in outcome.last["detail"]
+        assert not cluster.status()["dumps"]
     assert not cluster.objects("list", "--run", 1, expect=None)
     assert "trigger 1 has no record" in cluster.pluck("verify", "--run", 1, expect=1).stderr
 
@@ -119,6 +124,20 @@ def test_a_dump_is_incomplete_although_another_ones_gaps_fill_their_list(running
     wide = dump("wide", 6)
     outcomes = cluster.submit(wide, {**wide, "key": "narrow", "after": 2 * SECOND, "modules": [1]})
     assert [outcome.last["complete"] for outcome in outcomes] == [False, False]
+
+
+def test_a_silent_link_takes_no_hold_from_its_neighbour_after_restarts(running):
+    faults = [{"kind": "stall", "link": 0, "length_s": 3600}]
+    cluster = running(**SMALL, faults=faults, settings={"detector.hold_s": 8, "detector.link_wait_s": 1})
+    client = accepted(cluster, dump("supernova", 18))
+    for outage_s in (4, 4, 4):
+        sleep_until(now() + 2 * SECOND)
+        restart = cluster.kill("readout-0")
+        sleep_until(now() + outage_s * SECOND)
+        restart()
+    (outcome,) = client.finish()
+    missing = cluster.record(outcome)["fragments"][1]["missing"]
+    assert "overwritten" not in [gap["reason"] for gap in missing]
 
 
 def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):

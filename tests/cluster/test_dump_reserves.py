@@ -25,7 +25,7 @@ def test_a_later_trigger_leaves_a_dump_its_hold(running):
         assert outcome.last["complete"]
 
 
-@open_bug(876, "another program takes a dump's room")
+@open_bug(876, "another program takes a dump's room", always_shows=False)
 def test_another_program_leaves_a_dump_its_room(configured, cleanup):
     detector = Detector(modules=1, channels=64, sample_period_ns=20_000, buffer_s=1)
     cluster = configured(detector=detector, readouts=1, builders=1, settings={"detector.hold_s": 1})

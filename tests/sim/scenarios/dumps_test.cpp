@@ -244,6 +244,9 @@ TEST_P(Dumps, HoldWhatALinkSendsAfterItsReturnFromALeapWhileStorageStalls) {
   trial.run_for(3900ms);
   knock_out_all(Role::storage, trial.config.buffer + 3 * trial.config.hold);
   const DetectorTime returned = trial.loop.clock() + 100ms;
+  trial.run_for(1500ms);
+  // The packs that it has in hand go with it.
+  trial.faults.crash(trial.node(Role::readout, 0), 2 * trial.config.buffer);
   for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
     if (gap.reason == GapReason::overwritten) {
       EXPECT_GT(trial.config.detector.time_of(gap.range.begin), returned + trial.config.hold / 2);

@@ -371,22 +371,25 @@ TEST(Dump, WaitsAfterAPowerCutForARetiredNodeThatHasNotPassedItOn) {
 }
 
 TEST(Dump, ARestartedWriterListsNoGapOverWhatItHasYetToFind) {
-  DumpRig rig;
-  rig.order(0s, 10s);
-  rig.loop.run_for(10s);
-  rig.is_led = false;
-  for (uint32_t node = 0; node < rig.size(); ++node) {
-    rig.world(node).pause();
+  for (const Duration unled : {0s, 7s}) {
+    DumpRig rig;
+    rig.order(0s, 10s);
+    rig.loop.run_for(10s);
+    rig.is_led = false;
+    for (uint32_t node = 0; node < rig.size(); ++node) {
+      rig.world(node).pause();
+    }
+    rig.readout().crash();
+    rig.start_readout();
+    rig.loop.run_for(unled);
+    rig.is_led = true;
+    rig.loop.run_for(1s);
+    EXPECT_GT(rig.share->written_bytes, 8'000 * 4 * 6);
+    for (uint32_t node = 0; node < rig.size(); ++node) {
+      rig.world(node).resume();
+    }
+    expect_complete(rig);
   }
-  rig.readout().crash();
-  rig.start_readout();
-  rig.loop.run_for(7s);
-  rig.is_led = true;
-  rig.loop.run_for(1s);
-  for (uint32_t node = 0; node < rig.size(); ++node) {
-    rig.world(node).resume();
-  }
-  expect_complete(rig);
 }
 
 TEST(Dump, IsNotCalledWrittenAfterARebootWithTheClockAhead) {
@@ -398,20 +401,6 @@ TEST(Dump, IsNotCalledWrittenAfterARebootWithTheClockAhead) {
   rig.start_readout();
   EXPECT_FALSE(rig.loop.run_until([&] { return rig.share && rig.share->is_written; }, 25s));
   EXPECT_TRUE(rig.gets_written());
-}
-
-TEST(Dump, ASilentLinkTakesNoHoldFromItsNeighbourAfterARestart) {
-  DumpRig rig;
-  rig.silent = {0};
-  rig.order(0s, 40s);
-  for (int outage = 0; outage < 3; ++outage) {
-    rig.loop.run_for(8s);
-    rig.readout().crash();
-    rig.loop.run_for(outage < 2 ? 3s : 4s);
-    rig.start_readout();
-  }
-  ASSERT_TRUE(rig.gets_two_copies());
-  EXPECT_THAT(rig.check(), Each(Field(&Gap::link, LinkId{0})));
 }
 
 TEST(Dump, AnHourThatHasLeftTheRingsIsListedAtOnce) {
