@@ -2,7 +2,6 @@
 
 #include "archive/archive_folder.h"
 #include "client/run_dumps.h"
-#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -203,7 +202,7 @@ Result<std::map<uint32_t, VolumePlan>> plan_archived_volumes(const Folders& fold
         continue;
       }
       PLUCK_TRY(manifest);
-      if (may_include(lineage, manifest->run.position())) {
+      if (lineage.includes(manifest->run.position())) {
         plans.emplace(name.number, plan_from(std::move(*manifest)));
       }
     }

@@ -54,6 +54,12 @@ LogPosition Lineage::position(LogPlace place) const {
   return {cluster, eras.empty() ? EraId{} : eras.back().id, place};
 }
 
+bool Lineage::is_whole() const {
+  // A cluster that begins again on emptied folders keeps its identity.
+  return eras.size() < max_eras || cluster == ClusterId{derive(eras.front().id, 0)} ||
+         eras.front().after.page == PageNumber{};
+}
+
 bool Lineage::includes(const LogPosition& position) const {
   const auto era = std::ranges::find(eras.rbegin(), eras.rend(), position.era, &Era::id);
   return (position.cluster == cluster && era != eras.rend() &&
@@ -109,10 +115,11 @@ void Lineage::begin(const Era& era) {
   eras.push_back(era);
 }
 
-void Lineage::learn(const Lineage& other) {
+bool Lineage::learn(const Lineage& other) {
   if (eras.empty() || other.eras.empty() || &other == this) {
-    return;
+    return false;
   }
+  const size_t known = eras.size();
   if (const auto first = std::ranges::find(other.eras, eras.front()); first != other.eras.end()) {
     eras.insert(eras.begin(), other.eras.begin(), first);
     add_earlier(adopted, other.adopted);
@@ -121,6 +128,7 @@ void Lineage::learn(const Lineage& other) {
   if (includes(other.beginning())) {
     add_earlier(given_up, other.given_up);
   }
+  return eras.size() > known;
 }
 
 void Lineage::give_up(const LogPosition& head, const Lineage& other) {

@@ -67,7 +67,10 @@ struct Lineage {
   LogPosition position(LogPlace place) const;
   /// Where the latest era began. There must be one.
   LogPosition beginning() const { return position(eras.back().after); }
-  /// Whether this history went through the position. It is taken to reach all of its latest era.
+  /// Whether it goes back to the cluster's first era.
+  bool is_whole() const;
+  /// Whether this history is known to have gone through the position. It is taken to reach all of its latest
+  /// era.
   bool includes(const LogPosition& position) const;
   /// The same, or the position lies on the way to a head that was given up.
   bool explains(const LogPosition& position) const;
@@ -84,8 +87,9 @@ struct Lineage {
 
   /// Adds an era. The first also gives the cluster its identity.
   void begin(const Era& era);
-  /// Adds what `other` knows of this history's past. It may be of any history.
-  void learn(const Lineage& other);
+  /// Adds what `other` knows of this history's past. It may be of any history. Says whether it has gained
+  /// eras.
+  bool learn(const Lineage& other);
   /// Gives up a head of the history `other`, the way to it, and all that had been given up there.
   void give_up(const LogPosition& head, const Lineage& other);
 

@@ -237,7 +237,7 @@ struct Head {
   static constexpr MessageKind kind = 78;
   uint64_t tag = 0;
   BlobRef page;
-  LogState state;
+  LogState state;          ///< Its lineage has all eras that the leader knows, and not only those of a page.
   DetectorTime run_clock;  ///< The time that an event of the open run would get now.
   LogPlace place;          ///< Of `page`.
 };

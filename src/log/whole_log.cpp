@@ -19,11 +19,18 @@ bool PageArchive::step() {
   return !due.empty();
 }
 
+LogState WholeLog::state_with_all_eras() const {
+  LogState state = committed_;
+  state.lineage = complete_(state.lineage);
+  return state;
+}
+
 void WholeLog::get_archived(const BlobRef& ref, PageNumber number, const Error& otherwise,
                             PageCallback done) {
-  archive_.get(committed_, ref, number, [ref, otherwise, done = std::move(done)](Result<Bytes> bytes) {
-    done(ref, bytes ? std::move(bytes) : tl::unexpected(otherwise));
-  });
+  archive_.get(state_with_all_eras(), ref, number,
+               [ref, otherwise, done = std::move(done)](Result<Bytes> bytes) {
+                 done(ref, bytes ? std::move(bytes) : tl::unexpected(otherwise));
+               });
 }
 
 void WholeLog::get_page(const BlobRef& ref, PageNumber number, PageCallback done) {
@@ -48,7 +55,7 @@ void WholeLog::find_page(const PageSearch& search, FindCallback done) {
       done(stored);
       return;
     }
-    archive_.find_newest(committed_, later.end, [later, stored, done](const Found& archived) {
+    archive_.find_newest(state_with_all_eras(), later.end, [later, stored, done](const Found& archived) {
       done(archived && *archived && later.contains((*archived)->label.page) ? archived : stored);
     });
   };

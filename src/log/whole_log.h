@@ -30,9 +30,12 @@ class PageArchive {
 /// for a folder that this host may never see.
 class WholeLog final : public BlobSource {
  public:
+  /// Adds the eras that a page no longer lists.
+  using Complete = std::function<const Lineage&(const Lineage&)>;
+
   /// `committed` is kept up to date by its owner.
-  WholeLog(BlobSource& nodes, PageArchive& archive, const LogState& committed)
-      : nodes_(nodes), archive_(archive), committed_(committed) {}
+  WholeLog(BlobSource& nodes, PageArchive& archive, const LogState& committed, Complete complete)
+      : nodes_(nodes), archive_(archive), committed_(committed), complete_(std::move(complete)) {}
 
   void get(const BlobRef& ref, Read read, GetCallback done) override {
     nodes_.get(ref, std::move(read), std::move(done));
@@ -45,11 +48,13 @@ class WholeLog final : public BlobSource {
 
  private:
   bool is_freed(PageNumber page) const { return page != PageNumber{} && page < committed_.first_page; }
+  LogState state_with_all_eras() const;
   void get_archived(const BlobRef& ref, PageNumber number, const Error& otherwise, PageCallback done);
 
   BlobSource& nodes_;
   PageArchive& archive_;
   const LogState& committed_;
+  Complete complete_;
   Lifetime lifetime_;
 };
 

@@ -57,7 +57,8 @@ class ShelvesOfHistory {
 
   VolumeShelf& of(RunNumber run) {
     std::shared_ptr<const RunPlace> place = shelves_.last_place_of(run);
-    if (!place || place->first_page != state_.first_page || place->as_of != state_.lineage.position({})) {
+    if (!place || place->first_page != state_.first_page || place->as_of != state_.lineage.position({}) ||
+        place->known_eras != state_.lineage.eras.size()) {
       place = place_in_history(state_, run);
     }
     return shelves_.of(place);

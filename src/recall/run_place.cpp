@@ -4,7 +4,6 @@
 
 #include "log/archive_places.h"
 #include "log/hole.h"
-#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -77,11 +76,12 @@ std::shared_ptr<RunPlace> place_in_history(const LogState& state, RunNumber run)
   std::ranges::copy(folders_of(state, run), std::back_inserter(place->folders));
   // Version 1 gave neither a cluster nor a run an identity.
   place->is_own = [lineage = state.lineage](const FoundVolume& volume) {
-    return volume.manifest &&
-           (volume.name.cluster == ClusterId{} ? lineage.id_of(volume.name.run) == RunId{}
-                                               : may_include(lineage, volume.manifest->run.position()));
+    return volume.manifest && (volume.name.cluster == ClusterId{}
+                                   ? lineage.eras.empty() || volume.name.run < lineage.eras.front().first_run
+                                   : lineage.includes(volume.manifest->run.position()));
   };
   place->as_of = state.lineage.position({});
+  place->known_eras = state.lineage.eras.size();
   place->pages = state.archived_pages;
   place->first_page = state.first_page;
   return place;
@@ -101,7 +101,8 @@ std::shared_ptr<InArchive> locate_archived(const Head& head, RunNumber run, Dura
   place->stored_dumps = stored.series;
   place->take_stock = [folders = place->folders, run, patience, lineage = state.lineage, due, stored] {
     const std::vector<FolderSearch> searches = search_folders(folders, run, patience, [] {});
-    return take_stock(own_candidate(candidates_among(searches), lineage), searches, due, stored.triggers);
+    return take_stock(own_candidate(candidates_among(searches, lineage), lineage), searches, due,
+                      stored.triggers);
   };
   auto archive = std::make_shared<InArchive>(in_archive(place));
   archive->is_whole = !due;

@@ -16,6 +16,7 @@ struct RunPlace {
   std::vector<std::filesystem::path> folders;
   std::vector<FoundVolume> loose;  ///< Empty unless the only folder is not laid out as an archive.
   std::function<bool(const FoundVolume&)> is_own;
+  size_t known_eras = 0;  ///< With more of its history's eras, more volumes may be its own.
   /// Reads every manifest in each folder.
   std::function<RunVolumes()> take_stock;
   Duration patience = Duration::max();  ///< With a folder that hangs, if no other will do.

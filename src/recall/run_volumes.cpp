@@ -1,7 +1,6 @@
 #include "recall/run_volumes.h"
 
 #include "core/wording.h"
-#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -72,11 +71,11 @@ void name_absent_dumps(const RunCandidate& candidate, const fs::path& folder,
 /// Version 1 gave a cluster no identity, so its volumes count only if there are no others.
 RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& lineage) {
   const auto has_era = [&](const RunCandidate& candidate) {
-    return may_include(lineage, {candidate.newest.cluster, candidate.newest.era, {}});
+    return lineage.includes({candidate.newest.cluster, candidate.newest.era, {}});
   };
   const auto has_last_page = [&](const RunCandidate& candidate) {
     const VolumeManifest* newest = candidate.newest_manifest();
-    return newest != nullptr && may_include(lineage, newest->run.position());
+    return newest != nullptr && lineage.includes(newest->run.position());
   };
   auto own = std::ranges::find_if(candidates, has_last_page);
   own = own != candidates.end() ? own : std::ranges::find_if(candidates, has_era);

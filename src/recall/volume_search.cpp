@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "recall/folder_reader.h"
-#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -39,23 +38,50 @@ struct Branch {
       return false;
     }
     return volume.manifest ? volume.manifest->run.started_at == started_at &&
-                                 may_include(lineage, volume.manifest->run.position())
+                                 lineage.includes(volume.manifest->run.position())
                            : lineage.includes({name.cluster, name.era, {}});
   }
 };
 
-/// A manifest has only its own era.
-Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volumes) {
+/// Adds the eras that the oldest pages of this history's volumes list. Says whether there were any.
+bool learn_from_pages(Lineage& lineage, std::span<const FoundVolume> volumes) {
+  std::vector<FoundVolume> own;
+  std::ranges::copy_if(volumes, std::back_inserter(own), [&](const FoundVolume& volume) {
+    return volume.manifest && lineage.includes(volume.manifest->run.position());
+  });
+  const RunVolumes pooled(std::move(own));
+  OpenArchiveFiles files;
+  FolderReader reader(pooled, files);
+  for (size_t next = 1; next < max_eras; ++next) {
+    const std::optional<Page> last_of_era =
+        reader.newest_page({{}, lineage.eras.at(next).after.page + 1}).value_or(std::nullopt);
+    if (last_of_era && lineage.learn(last_of_era->header.state.lineage)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A manifest has only its own era, and a page only the latest. `known` may be of any histories. It saves
+/// reading pages, and gains this one.
+Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volumes,
+                   std::vector<Lineage>& known) {
   if (!newest.manifest) {
     return {};
   }
-  const BlobRef& head = newest.manifest->run.head;
+  const RunInfo& run = newest.manifest->run;
   const RunVolumes pooled({volumes.begin(), volumes.end()});
   OpenArchiveFiles files;
-  return FolderReader(pooled, files)
-      .read_page(head)
-      .map([](const Page& page) { return page.header.state.lineage; })
-      .value_or(Lineage{});
+  Lineage lineage = FolderReader(pooled, files).read_page(run.head).value_or(Page{}).header.state.lineage;
+  const auto lacks_eras_of_run = [&] {
+    for (const Lineage& other : known) {
+      lineage.learn(other);
+    }
+    return !lineage.is_whole() && lineage.eras.front().after.page >= run.first_page;
+  };
+  while (lacks_eras_of_run() && learn_from_pages(lineage, volumes)) {
+  }
+  return known.emplace_back(std::move(lineage));
 }
 
 auto rank(const FoundVolume& volume) {
@@ -64,7 +90,8 @@ auto rank(const FoundVolume& volume) {
 }
 
 /// Each with its newest volume.
-std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const FoundVolume> volumes) {
+std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const FoundVolume> volumes,
+                                                               std::vector<Lineage> known) {
   std::map<std::pair<ClusterId, EraId>, const FoundVolume*> newest;
   for (const FoundVolume& volume : volumes) {
     if (!volume.is_unfinished) {
@@ -78,7 +105,7 @@ std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const F
     branches.emplace_back(
         Branch{volume->name,
                volume->manifest ? std::optional(volume->manifest->run.started_at) : std::nullopt,
-               newest.size() > 1 ? lineage_of(*volume, volumes) : Lineage{}},
+               newest.size() > 1 ? lineage_of(*volume, volumes, known) : Lineage{}},
         volume);
   }
   return branches;
@@ -166,7 +193,7 @@ const VolumeManifest* RunCandidate::newest_manifest() const {
   return last;
 }
 
-std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches) {
+std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches, const Lineage& known) {
   std::vector<FoundVolume> volumes;
   for (const FolderSearch& search : searches) {
     if (search.volumes) {
@@ -174,7 +201,7 @@ std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searche
     }
   }
   std::ranges::stable_sort(volumes, {}, [](const FoundVolume& volume) { return volume.name.number; });
-  const auto branches = branches_of(volumes);
+  const auto branches = branches_of(volumes, {known});
   std::vector<RunCandidate> candidates;
   for (const auto& [branch, newest] : branches) {
     const auto goes_on_from_it = [volume = newest](const Branch& other) {

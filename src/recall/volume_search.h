@@ -54,7 +54,8 @@ struct RunCandidate {
 };
 
 /// A volume that was closed before two histories parted belongs to both. One without a manifest makes no
-/// candidate by itself.
-std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches);
+/// candidate by itself. Volumes of two eras are of one candidate only if their pages, or `known`, show that
+/// one era followed from the other.
+std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches, const Lineage& known = {});
 
 }  // namespace pluck

@@ -355,6 +355,7 @@ Instant Leader::feed_shards() {
 
 /// New decisions wait until the work before them is in jobs, where admission sees it.
 void Leader::take_decisions() {
+  era_search_.step();
   left_packs_.step();
   if (!shards_.is_full() && !left_packs_.is_gathering()) {
     inheritance_.resume_more();

@@ -10,6 +10,7 @@
 #include "trigger/configuration_log.h"
 #include "trigger/drain_watch.h"
 #include "trigger/dumps/dump_stage.h"
+#include "trigger/era_search.h"
 #include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
@@ -117,6 +118,7 @@ class Leader {
   LeftPacks left_packs_{context_, log_, needs_, readouts_};
   WaitingRoom waiting_room_;
   Admission admission_;
+  EraSearch era_search_{context_, log_.committed_state()};
   Judge judge_;
   Inheritance inheritance_;
   RecordStage records_;

@@ -8,6 +8,7 @@
 #include "log/reserve.h"
 #include "log/run_comment.h"
 #include "log/volumes.h"
+#include "trigger/peers/note_watch.h"
 
 namespace pluck {
 namespace {
@@ -201,8 +202,9 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
   }
   replies_.push_back(
       {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
-         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.told_state(), clock_.now(),
-                                        log_.committed_place()});
+         Head head{ask.tag, log_.head().value(), log_.told_state(), clock_.now(), log_.committed_place()};
+         head.state.lineage = context_.notes.complete(head.state.lineage);
+         context_.world.send(peer, head);
        }});
 }
 

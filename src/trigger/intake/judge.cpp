@@ -1,6 +1,7 @@
 #include "trigger/intake/judge.h"
 
 #include "log/selection.h"
+#include "trigger/era_search.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -37,7 +38,7 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       modules_(modules),
       budget_(budget),
       hooks_(std::move(hooks)),
-      whole_log_(context.blobs, context.archive, log.committed_state()),
+      whole_log_(whole_log_of(context, log.committed_state())),
       old_decisions_(whole_log_, keys, budget,
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); },

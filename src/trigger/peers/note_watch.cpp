@@ -174,6 +174,11 @@ const Lineage& NoteWatch::complete(const Lineage& logged) {
   return whole_;
 }
 
+bool NoteWatch::learn(const Lineage& logged, const Lineage& other) {
+  complete(logged);
+  return whole_.learn(other);
+}
+
 void NoteWatch::offer(const LogState& committed, LogPlace place) {
   HostNote next = note_of(committed, place);
   next.lineage = complete(committed.lineage);

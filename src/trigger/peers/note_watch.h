@@ -33,6 +33,8 @@ class NoteWatch {
 
   /// The lineage with all of its past that this node has seen. Valid until the next call.
   const Lineage& complete(const Lineage& logged);
+  /// Adds to that past what `other` knows of it, as Lineage::learn() does.
+  bool learn(const Lineage& logged, const Lineage& other);
 
   /// From a leader whose log is open, whenever etcd has confirmed it. The offer lapses unless it is repeated.
   void offer(const LogState& committed, LogPlace place);

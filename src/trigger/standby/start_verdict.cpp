@@ -224,7 +224,9 @@ StartVerdict reach_verdict(const Evidence& evidence, const LogSide& side, EraId 
   }
   plan.obstacle = plan.obstacle ? plan.obstacle : lack;
   if (const std::optional<Page>& page = evidence.newest) {
-    plan.last = {page->ref, page->header.number, page->header.written_at, page->header.state};
+    LogState state = page->header.state;
+    state.lineage.learn(side.lineage);  // Readers tell this history's volumes by it.
+    plan.last = {page->ref, page->header.number, page->header.written_at, std::move(state)};
   }
   if (hearing.has_lost_tail()) {
     plan.next_run = next.lineage.eras.back().first_run;

@@ -290,7 +290,7 @@ TEST_P(LongHistories, NoWitnessIsTooOldToBeExplained) {
   put(0, backups.front().folders[0]);
   cluster.notes[builder.host] = old_note;
   ASSERT_TRUE(start());
-  EXPECT_EQ(live.head().state.lineage.eras.size(), max_eras);
+  EXPECT_GT(live.head().state.lineage.eras.size(), max_eras);
 
   // A leader that has only taken over has them from the notes.
   for (const Node& node : config.nodes_of(Role::trigger)) {
@@ -301,8 +301,8 @@ TEST_P(LongHistories, NoWitnessIsTooOldToBeExplained) {
   cluster.bookmark(StorageId{1}) = backups.front().bookmarks[1];
   cluster.start_all();
   live.loop.run_for(5s);
-  EXPECT_EQ(cluster.bookmark(StorageId{1}).value().lineage.recent(), live.head().state.lineage);
-  EXPECT_EQ(cluster.notes[builder.host].value().lineage.recent(), live.head().state.lineage);
+  EXPECT_EQ(cluster.bookmark(StorageId{1}).value().lineage, live.head().state.lineage);
+  EXPECT_EQ(cluster.notes[builder.host].value().lineage, live.head().state.lineage);
 }
 
 }  // namespace

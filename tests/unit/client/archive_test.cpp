@@ -37,7 +37,15 @@ class WrittenRun {
 
   void begin_era(uint64_t era) {
     header_.state.lineage.begin({EraId{era}, {header_.epoch, header_.number}, run});
+    header_.state.lineage = header_.state.lineage.recent();
     take_over();
+  }
+  /// Cold starts that close no volume.
+  void restart(Range<uint64_t> eras) {
+    for (uint64_t era = eras.begin; era < eras.end; ++era) {
+      begin_era(era);
+      write({});
+    }
   }
   void take_over() { ++header_.epoch; }
 
@@ -273,6 +281,35 @@ TEST_F(ArchiveTest, HistoriesThatPartWithinARunAreToldApartAndShareTheirPast) {
     EXPECT_EQ(read({}, chosen->origin()).whole, numbers(1, chosen->saved()));
     EXPECT_EQ(read({}, chosen->origin()).error, "");
   }
+}
+
+TEST_F(ArchiveTest, HistoriesAreToldApartHoweverManyErasARunSpans) {
+  log_.add_volume(10);
+  WrittenRun restored = log_;
+  log_.begin_era(20);
+  log_.add_volume(10, true);
+  restored.begin_era(30);
+  restored.add_volume(20);
+  restored.restart({100, 100 + 3 * max_eras});
+  restored.add_volume(5, true);
+
+  EXPECT_EQ(open()->runs().value().size(), 2);
+  for (const WrittenRun* chosen : {&log_, &restored}) {
+    EXPECT_EQ(read({}, chosen->origin()).whole, numbers(1, chosen->saved()));
+    EXPECT_EQ(read({}, chosen->origin()).error, "");
+  }
+}
+
+TEST_F(ArchiveTest, VolumesThatNoPageConnectsAreNotTakenForOneHistory) {
+  log_.add_volume(10);
+  const std::string early = log_.origin();
+  log_.restart({100, 100 + max_eras});
+  fs::remove_all(log_.add_volume(10));
+  log_.add_volume(10, true);
+
+  EXPECT_THAT(read().error, AllOf(HasSubstr(early), HasSubstr(log_.origin())));
+  EXPECT_EQ(read({}, early).whole, numbers(1, 10));
+  EXPECT_EQ(read({}, log_.origin()).whole, numbers(21, 30));
 }
 
 TEST_F(ArchiveTest, ADamagedManifestDoesNotHandItsRunToAnotherCluster) {
