@@ -22,18 +22,51 @@ Result<RangeSet<RunNumber>> rule_out(Reader& reader, RangeSet<RunNumber> runs, c
   }
   const Result<RunInfo> latest = reader.find_run(runs.ranges.back().end - 1);
   PLUCK_TRY(latest);
-  PLUCK_TRY(reader.read_pages(
-      *latest, {},
-      [&](const PageContents& pages) {
-        return query.may_match(pages.windows) && runs.overlaps(runs_in(pages));
-      },
-      [&](const Page& page, const PageBody& /*body*/) { runs = runs - runs_in(page.header.contents); },
-      [&](const Hole& hole) { runs = runs - runs_in(hole.contents); }));
+  const Result<Head> before = reader.head_for(*latest);
+  PLUCK_TRY(before);
+  const auto keep = [&](const PageContents& pages) { runs = runs - runs_in(pages); };
+  const auto is_worth_reading = [&](const PageContents& pages) {
+    const bool may_match = query.may_match(pages.windows);
+    if (may_match && pages.pages.end <= before->state.first_page) {
+      keep(pages);  // Only other runs' volumes have these pages.
+    }
+    return may_match && runs.overlaps(runs_in(pages));
+  };
+  const Result<> read = reader.read_pages(
+      *latest, {}, is_worth_reading,
+      [&](const Page& page, const PageBody& /*body*/) { keep(page.header.contents); },
+      [&](const Hole& hole) { keep(hole.contents); });
   const Result<Head> head = reader.head_for(*latest);
   PLUCK_TRY(head);
+  if (!read && head->state.first_page != before->state.first_page) {
+    return RangeSet<RunNumber>();
+  }
+  PLUCK_TRY(read);
   for (const Range<VolumeId> archived : head->state.volumes.archived.ranges) {
     runs.remove({run_of(archived.begin), run_of(archived.end - 1) + 1});
   }
+  return runs;
+}
+
+/// The earlier runs that are ruled out by the catalog of this run's first page. So a run whose volumes are
+/// all away need not stand in the way of searches for other times.
+RangeSet<RunNumber> ruled_out_before(Reader& reader, RunNumber number, const RecordQuery& query) {
+  RangeSet<RunNumber> runs;
+  const auto judge = [&](const Page& page, const PageBody& /*body*/) {
+    std::vector<CatalogEntry> entries = page.header.catalog;
+    entries.push_back({.contents = page.header.contents});
+    runs.add({RunNumber{1}, number});
+    runs = runs - page.header.state.skipped - page.header.state.cut_short;
+    for (const CatalogEntry& entry : entries) {
+      runs = query.may_match(entry.contents.windows) ? runs - runs_in(entry.contents) : runs;
+    }
+  };
+  // Without that page, none is ruled out.
+  std::ignore = reader.find_run(number).and_then([&](const RunInfo& run) {
+    return reader.read_pages(
+        run, run.first_page, [&](const PageContents& pages) { return pages.pages.contains(run.first_page); },
+        judge);
+  });
   return runs;
 }
 
@@ -66,8 +99,15 @@ Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery&
       stored.add({run.run, run.run + 1});
     }
   }
-  const Result<RangeSet<RunNumber>> ruled_out = rule_out(reader, std::move(stored), query);
+  Result<RangeSet<RunNumber>> ruled_out = rule_out(reader, std::move(stored), query);
   PLUCK_TRY(ruled_out);
+  for (RangeSet<RunNumber> away; const RunSummary& run : *all) {
+    if (!run.started_at && run.samples == RunSummary::Samples::archived && run.origin.empty()) {
+      away.add({run.run, run.run + 1});
+    } else if (!away.empty()) {
+      ruled_out->add(std::exchange(away, {}) & ruled_out_before(reader, run.run, query));
+    }
+  }
   std::set<RunNumber> runs;
   for (const RunSummary& run : *all) {
     if (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query)) {

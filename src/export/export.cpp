@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/run_watch.h"
+#include "client/trigger_account.h"
 #include "core/wording.h"
 #include "export/export_folder.h"
 #include "export/file_tasks.h"
@@ -25,8 +26,7 @@ constexpr size_t records_at_once = 4096;
 constexpr int most_mending_rounds = 3;
 
 RecordQuery rest_of(const Manifest& manifest, const RecordQuery& selection) {
-  RecordQuery query = selection.from(manifest.next_trigger());
-  query.numbers.add(manifest.awaited_dumps);
+  RecordQuery query = without(selection, manifest.listed_triggers());
   query.unsaved = RecordQuery::Unsaved::stop;
   query.with_packs = false;
   return query;
@@ -72,12 +72,18 @@ class Exporter {
         is_finished_(is_this_history_ && folder.manifest().finished),
         keeps_livetime_(is_this_history_ && has_final_livetime(folder.manifest()) && !watch.losses().empty()),
         livetime_(keeps_livetime_ ? folder.manifest().livetime : livetime_json(watch.livetime())),
+        has_wrong_livetime_(!folder.manifest().losses.pages.empty() && watch.losses().empty() &&
+                            has_final_livetime(folder.manifest()) &&
+                            contradicts(livetime_, folder.manifest().livetime)),
         cutter_(watch.run().settings.detector, options.limits, folder.manifest().files.size(),
                 options.layout),
         workers_(options.workers) {}
 
   Result<> run() {
-    PLUCK_TRY(check_livetime_was_right());
+    // Earlier releases could call an export finished that was not.
+    const Result<RangeSet<uint64_t>> left_out = is_finished_ ? find_left_out() : RangeSet<uint64_t>();
+    PLUCK_TRY(left_out);
+    is_finished_ = is_finished_ && left_out->empty();
     const bool is_whole = is_finished_ && folder_.manifest().losses.empty();
     if (is_this_history_) {
       take_over();
@@ -89,18 +95,18 @@ class Exporter {
           "since, choose another folder.",
           options_.folder.native(), shown.error().message);
     }
-    const Result<> written = mend_all(folder_.take_unchecked())
+    const Result<> written = mend_listed_files()
                                  .and_then([&] { return is_whole ? Result<>() : add_the_rest(); })
-                                 .and_then([&] { return mend_what_has_changed(); });
+                                 .and_then([&] { return mend_what_has_changed(); })
+                                 .and_then([&] { return finish_if_through(); });
     if (!written) {
       // Unfinished drafts go first, so that a full disk has room to list the finished ones.
       workers_.kill_all();
       folder_.remove_strays();
-      std::ignore = folder_.commit(livetime_, is_finished_);
+      std::ignore = commit(is_finished_);
       return failure("{}\nThe same command resumes the export.", written.error().message);
     }
-    return folder_.commit(livetime_,
-                          is_finished_ || (watch_.has_stopped() && folder_.manifest().awaited_dumps.empty()));
+    return commit(is_finished_);
   }
 
  private:
@@ -137,7 +143,7 @@ class Exporter {
     }
     PLUCK_TRY(work_until([&] { return workers_.idle(); }));
     take_over();
-    return folder_.has_drafts() ? folder_.commit(livetime_, false) : Result<>();
+    return folder_.has_drafts() ? commit(false) : Result<>();
   }
 
   /// The manifest's cannot be kept, since it may be another history's, and may be the only right one.
@@ -170,7 +176,7 @@ class Exporter {
   /// An export may take days, in which other programs delete, move or overwrite its finished files.
   Result<> mend_what_has_changed() {
     for (int round = 0;; ++round) {
-      PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
+      PLUCK_TRY(folder_.has_drafts() ? commit(is_finished_) : Result<>());
       const std::vector<ExportFile> changed = folder_.take_unchecked();
       if (changed.empty()) {
         return {};
@@ -185,49 +191,44 @@ class Exporter {
     }
   }
 
-  /// Files that lack no record are not written again, and would keep a live time that they call final.
-  Result<> check_livetime_was_right() const {
-    const Manifest& manifest = folder_.manifest();
-    if (!manifest.losses.pages.empty() && watch_.losses().empty() && has_final_livetime(manifest) &&
-        contradicts(livetime_, manifest.livetime)) {
-      return failure(
-          "the files in {} were made while log pages were lost, and their live time is wrong; export "
-          "to a new folder",
-          options_.folder.native());
-    }
+  /// A wrong live time stays in the manifest until no file has it, so that a resumed export knows.
+  Result<> commit(bool finished) {
+    return folder_.commit(has_wrong_livetime_ ? folder_.manifest().livetime : livetime_, finished);
+  }
+
+  Result<> mend_listed_files() {
+    PLUCK_TRY(mend_all(folder_.take_unchecked()));
+    has_wrong_livetime_ = false;
     return {};
   }
 
-  /// The numbers before and between the files that are listed as lost, are back, and are not selected.
-  Result<RangeSet<uint64_t>> find_unwanted() {
-    const Manifest& manifest = folder_.manifest();
-    RangeSet<uint64_t> numbers = manifest.losses.records;
-    numbers.remove({manifest.next_trigger(), max_trigger_number + 1});
-    for (const ExportFile& file : manifest.files) {
-      numbers.remove({file.first_trigger, file.last_trigger + 1});
-    }
-    if (numbers.empty()) {
-      return numbers;
-    }
-    RecordQuery query = options_.selection;
-    query.numbers = numbers;
-    query.unsaved = RecordQuery::Unsaved::include;
-    query.with_packs = false;
-    Losses lacking;
-    const auto note = [&](const Record& record) {
-      lacking.records.add({record.number(), record.number() + 1});
-      return Result<>();
-    };
-    return client_.read_records(watch_.run(), query, note, &lacking).map([&] {
-      return numbers - lacking.records;
+  /// The selected triggers that are neither in a listed file nor listed as lost.
+  Result<RangeSet<uint64_t>> find_left_out() {
+    RangeSet<uint64_t> settled = folder_.manifest().listed_triggers();
+    settled.add(folder_.manifest().losses.records);
+    return account_for_the_rest(client_, watch_, options_.selection, settled).map([](TriggerAccount rest) {
+      rest.saved.add(rest.awaited);
+      rest.saved.add(rest.unexplained);
+      return std::move(rest.saved);
     });
   }
 
+  Result<> finish_if_through() {
+    if (is_finished_ || !watch_.has_stopped() || !folder_.manifest().awaited_dumps.empty()) {
+      return {};
+    }
+    const Result<RangeSet<uint64_t>> left_out = find_left_out();
+    PLUCK_TRY(left_out);
+    is_finished_ = left_out->empty();
+    return is_finished_ ? Result<>()
+                        : failure("the export lacks {}", Losses{.records = *left_out}.in_words());
+  }
+
   Result<> add_the_rest() {
-    PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
+    PLUCK_TRY(folder_.has_drafts() ? commit(is_finished_) : Result<>());
     is_finished_ = false;
-    PLUCK_TRY(find_unwanted().map(
-        [&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
+    folder_.review_losses(keeps_livetime_);
+    apart_ = folder_.manifest().listed_triggers();
     RecordScan scan(client_.blobs_of(watch_.run()), watch_.run(),
                     rest_of(folder_.manifest(), options_.selection));
     PLUCK_TRY(take_records(scan));
@@ -246,7 +247,7 @@ class Exporter {
   }
 
   Result<> note_lost_tail() {
-    PLUCK_TRY(folder_.has_drafts() && watch_.is_cut_short() ? folder_.commit(livetime_, false) : Result<>());
+    PLUCK_TRY(folder_.has_drafts() && watch_.is_cut_short() ? commit(false) : Result<>());
     return watch_.lost_tail(folder_.manifest().next_trigger(), options_.selection.numbers)
         .map([&](const Losses& tail) { folder_.note(tail); });
   }
@@ -273,7 +274,8 @@ class Exporter {
       if (!record) {
         return std::nullopt;
       }
-      std::optional<ExportFile> full = cutter_.add(*record, scan.awaited_dumps());
+      apart_.add(scan.passed_dumps());
+      std::optional<ExportFile> full = cutter_.add(*record, apart_);
       if (cutter_.open_file().records == 1) {
         cut_at_ = Clock::now() + options_.follow_delay;
       }
@@ -310,7 +312,7 @@ class Exporter {
   }
 
   Result<> start_mending(const ExportFile& file) {
-    const Mending mending{earliest_trigger(folder_.manifest(), file), !is_this_history_};
+    const Mending mending{earliest_trigger(folder_.manifest(), file), !is_this_history_, has_wrong_livetime_};
     const auto write = [&](const FileTask& task, SharedProgress& progress) {
       return mend(task, mending, livetime_, progress).map([](const std::optional<FileDraft>& draft) {
         return draft ? draft->text() : "";
@@ -362,7 +364,7 @@ class Exporter {
     if (!is_this_history_ || !folder_.has_drafts() || began < commit_at_) {
       return {};
     }
-    PLUCK_TRY(folder_.commit(livetime_, is_finished_));
+    PLUCK_TRY(commit(is_finished_));
     commit_at_ = began + (Clock::now() - began) * commit_share;
     return {};
   }
@@ -376,6 +378,8 @@ class Exporter {
   bool is_finished_;      ///< The export was, and nothing that it says has been taken back.
   bool keeps_livetime_;   ///< The manifest's is final, and the log has lost pages that it may have needed.
   std::string livetime_;
+  bool has_wrong_livetime_;   ///< Listed files were made while log pages were lost, which are back.
+  RangeSet<uint64_t> apart_;  ///< The numbers that no new file may span.
   FileCutter cutter_;
   Workers workers_;
   Instant cut_at_;

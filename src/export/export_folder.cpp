@@ -103,13 +103,11 @@ void ExportFolder::add(ExportFile file, bool may_be_of_other_history) {
   drafts_.push_back({std::move(file), keeps_old});
 }
 
-void ExportFolder::review_losses(bool keeps_livetime, const RangeSet<uint64_t>& unwanted) {
+void ExportFolder::review_losses(bool keeps_livetime) {
   PLUCK_CHECK(drafts_.empty());
   const Losses old = manifest_.losses;
-  Losses& left = manifest_.losses = {.records = old.records - unwanted, .settings = old.settings};
-  left.records.remove({manifest_.next_trigger(), max_trigger_number + 1});
+  Losses& left = manifest_.losses = {.settings = old.settings};
   for (const ExportFile& file : manifest_.files) {
-    left.records.remove({file.first_trigger, file.last_trigger + 1});
     left.add(file.losses);
   }
   if (keeps_livetime || left.settings || !left.records.empty()) {

@@ -27,10 +27,9 @@ class ExportFolder {
   /// The file's draft is synced. It replaces a listed file, or comes next after the last. The file that it
   /// replaces is kept under another name if it may have what the draft lacks.
   void add(ExportFile file, bool may_be_of_other_history);
-  /// Forgets the losses that the files have made up for, and those after the last file, which a scan finds
+  /// Forgets the losses that the files have made up for, and those outside the files, which a scan finds
   /// again. No draft may be waiting.
-  /// `unwanted` are lost records that have turned out to be none of the selected ones.
-  void review_losses(bool keeps_livetime, const RangeSet<uint64_t>& unwanted);
+  void review_losses(bool keeps_livetime);
   void note(const Losses& losses) { manifest_.losses.add(losses); }
   /// That head has every record of the files so far, and of those to come.
   void note(const LogPosition& read_at) { manifest_.read_at = read_at; }

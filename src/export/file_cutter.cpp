@@ -37,9 +37,9 @@ bool FileCutter::is_too_large(const Record& record, uint64_t bytes) const {
   return repeated * bytes_per_repeated_byte <= used_.bytes;
 }
 
-std::optional<ExportFile> FileCutter::add(const Record& record, const RangeSet<uint64_t>& awaited_dumps) {
+std::optional<ExportFile> FileCutter::add(const Record& record, const RangeSet<uint64_t>& apart) {
   const bool meets_dump = std::exchange(has_dump_, record.is_dump()) || record.is_dump() ||
-                          awaited_dumps.overlaps(Range<uint64_t>{open_.last_trigger, record.number()});
+                          apart.overlaps(Range<uint64_t>{open_.last_trigger, record.number()});
   FileLimits cost = cost_of(record);
   std::optional<ExportFile> full;
   if (open_.records > 0 && (meets_dump || is_too_large(record, cost.bytes) ||

@@ -24,9 +24,9 @@ class FileCutter {
              ExportLayout layout = ExportLayout::groups)
       : detector_(detector), limits_(limits), layout_(layout), open_{.index = first_index} {}
 
-  /// Records but for dumps come in ascending order, and no file spans one of the awaited dumps. Returns the
-  /// file that this one did not fit into.
-  std::optional<ExportFile> add(const Record& record, const RangeSet<uint64_t>& awaited_dumps = {});
+  /// Records but for dumps come in ascending order, and no file spans a number that is kept `apart`. Returns
+  /// the file that this one did not fit into.
+  std::optional<ExportFile> add(const Record& record, const RangeSet<uint64_t>& apart = {});
   /// Ends the open file, even if it has no record.
   ExportFile cut();
 

@@ -192,8 +192,8 @@ bool exceeds(const Losses& losses, const Losses& other) {
          !(losses.damaged - other.damaged - other.records).empty();
 }
 
-/// The file's entry with the records that the run has for it now, from that trigger on. Fails unless losses
-/// explain the difference.
+/// The file's entry with the records that the run has for it now, from that trigger on, unless it would then
+/// mix a dump with others. Fails unless losses explain the difference.
 Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
@@ -203,7 +203,9 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   file.first_trigger = task.file.first_trigger;
   file.records = 0;
   uint64_t in_listed_range = 0;
+  bool has_dump = false;
   const auto count = [&](const Record& record) {
+    has_dump = has_dump || record.is_dump();
     file.first_trigger = std::min(file.first_trigger, record.number());
     ++file.records;
     in_listed_range += record.number() >= task.file.first_trigger ? 1 : 0;
@@ -211,6 +213,9 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   };
   Losses now;
   PLUCK_TRY((*client)->read_records(task.run, query, count, &now));
+  if (has_dump && from < task.file.first_trigger) {
+    return recount(task, task.file.first_trigger);
+  }
   PLUCK_TRY(check_count(task, in_listed_range, now));
   file.losses = std::move(now);
   return file;
@@ -230,17 +235,24 @@ bool has_lost_samples(const FileTask& task, const Losses& now) {
 }
 
 /// Whether the cluster has all that the file has, and more.
-Result<bool> has_regained(const FileTask& task, uint64_t from) {
-  if (task.file.losses.empty() && from == task.file.first_trigger) {
+Result<bool> has_regained(const FileTask& task, Mending mending) {
+  if (task.file.losses.empty() && mending.from == task.file.first_trigger && !mending.has_wrong_livetime) {
     return false;
   }
   const Result<Losses> now = present_losses(task);
   PLUCK_TRY(now);
   if (exceeds(*now, task.file.losses) || has_lost_samples(task, *now)) {
+    if (mending.has_wrong_livetime) {
+      return failure(
+          "{} was made while log pages were lost, and its live time is wrong. It has data that the run has "
+          "lost since; keep it, and export to a new folder",
+          task.path.native());
+    }
     return false;
   }
-  return recount(task, from).map([&](const ExportFile& file) {
-    return exceeds(task.file.losses, *now) || file.records > task.file.records || lacks_stored_samples(task);
+  return recount(task, mending.from).map([&](const ExportFile& file) {
+    return mending.has_wrong_livetime || exceeds(task.file.losses, *now) ||
+           file.records > task.file.records || lacks_stored_samples(task);
   });
 }
 
@@ -284,7 +296,7 @@ Result<std::optional<FileDraft>> mend(const FileTask& task, Mending mending, con
     if (SharedProgress unreported; mending.must_compare) {
       PLUCK_TRY(compare_with_storage(task, unreported));
     }
-    const Result<bool> gains = has_regained(task, mending.from);
+    const Result<bool> gains = has_regained(task, mending);
     PLUCK_TRY(gains);
     if (!*gains) {
       progress.records += task.file.records;

@@ -43,10 +43,11 @@ struct Mending {
   /// The file's first trigger, or an earlier one if records before it were lost, and may be back.
   uint64_t from = 0;
   bool must_compare = false;  ///< Nothing has shown yet that the file is of this history.
+  bool has_wrong_livetime = false;
 };
 
 /// For a listed file. Leaves a draft if the file is damaged or gone, or if the cluster has more for it and
-/// has lost nothing of its whole records.
+/// has lost nothing of its whole records. It fails if only such a loss keeps a wrong live time in the file.
 Result<std::optional<FileDraft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
                                       SharedProgress& progress);
 

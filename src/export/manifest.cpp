@@ -124,9 +124,16 @@ Result<Manifest> from_json(Json object) {
 
 }  // namespace
 
+RangeSet<uint64_t> Manifest::listed_triggers() const {
+  RangeSet<uint64_t> numbers;
+  for (const ExportFile& file : files) {
+    numbers.add({file.first_trigger, file.last_trigger + 1});
+  }
+  return numbers;
+}
+
 uint64_t Manifest::next_trigger(uint64_t before) const {
-  const RangeSet<uint64_t> awaited = awaited_dumps - RangeSet<uint64_t>{{{before, UINT64_MAX}}};
-  uint64_t next = awaited.empty() ? 1 : awaited.ranges.back().end;
+  uint64_t next = 1;
   for (const ExportFile& file : files) {
     next = file.last_trigger < before ? std::max(next, file.last_trigger + 1) : next;
   }

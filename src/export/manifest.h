@@ -49,7 +49,9 @@ struct Manifest {
     const bool both_have_ids = run_id != RunId{} && info.id != RunId{};
     return run == info.number && (both_have_ids ? run_id == info.id : started_at == info.started_at);
   }
-  /// The number after all the files and awaited dumps that lie before this one.
+  /// The ranges of the files. An export owes every other number, unless the selection rejects it.
+  RangeSet<uint64_t> listed_triggers() const;
+  /// The number after all the files that lie before this one.
   uint64_t next_trigger(uint64_t before = UINT64_MAX) const;
 };
 

@@ -295,6 +295,9 @@ std::optional<Record> RecordScan::next() {
       if (record->saved || query_.unsaved == RecordQuery::Unsaved::include) {
         return record;
       }
+      if (record->is_dump()) {
+        passed_dumps_.add({record->number(), record->number() + 1});
+      }
       if (record->lost) {
         losses_.records.add({record->number(), record->number() + 1});
       } else if (query_.unsaved == RecordQuery::Unsaved::stop) {

@@ -64,6 +64,8 @@ class RecordScan {
 
   /// The numbers of the unsaved dumps that it has passed over, with RecordQuery::Unsaved::stop.
   RangeSet<uint64_t> awaited_dumps() const;
+  /// Of all that it has ever passed over for want of their records, lost ones too.
+  const RangeSet<uint64_t>& passed_dumps() const { return passed_dumps_; }
   /// Goes on with a later head, to follow an open run. Meant for RecordQuery::Unsaved::stop.
   void continue_to(const BlobRef& head);
 
@@ -116,6 +118,7 @@ class RecordScan {
   TriggerId searched_through_;             ///< A held dump up to this one has got what that has found.
   std::map<TriggerId, Record> recovered_;  ///< Dumps among the unseen, until it is their turn to be held.
   std::vector<Record> awaited_;
+  RangeSet<uint64_t> passed_dumps_;
   std::deque<Record> held_;
   size_t held_bytes_ = 0;
   std::optional<Error> error_;

@@ -30,12 +30,11 @@ def test_the_files_have_the_pause_once_its_page_is_back(running):
         pages[number].mend()
     cluster.up()
 
-    assert "new folder" in cluster.pluck("export", "--run", 1, "a", expect=1).stderr
-    assert "lost" in manifest(cluster.root / "a")
-    cluster.pluck("export", "--run", 1, "new")
-    listed = manifest(cluster.root / "new")
-    assert "lost" not in listed and listed["livetime"]["types"][0]["dead"]["paused"] > 10**9
-    (only,) = listed_files(cluster.root / "new")
-    with h5py.File(cluster.root / "new" / only["name"]) as file:
-        livetime = json.loads(file.attrs["livetime"])
-    assert livetime["open"] or livetime == listed["livetime"]
+    for folder in (cluster.root / "a", cluster.root / "new"):
+        cluster.pluck("export", "--run", 1, folder)
+        listed = manifest(folder)
+        assert "lost" not in listed and listed["livetime"]["types"][0]["dead"]["paused"] > 10**9
+        (only,) = listed_files(folder)
+        with h5py.File(folder / only["name"]) as file:
+            livetime = json.loads(file.attrs["livetime"])
+        assert livetime["open"] or livetime == listed["livetime"]
