@@ -1,4 +1,4 @@
-"""However many starts ago two histories parted, each has only its own volumes in the folders that they share."""
+"""However long ago two histories parted, each has only its own volumes in the folders that they share."""
 
 import shutil
 

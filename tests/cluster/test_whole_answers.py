@@ -11,7 +11,6 @@ import pytest
 from checker.detector import MS
 from harness import blobs
 from harness.archives import archive, folders, volumes
-from harness.client import decision
 from harness.exports import exported, listed_files, manifest_file
 from harness.exports import manifest as export_manifest
 from harness.histories import SMALL, back_up_all, restore, save, take_run
@@ -50,8 +49,8 @@ def archive_all(cluster):
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_follower_gives_all_runs_however_they_overlap_and_whichever_is_on_tape(
-    running, pluck, seed
-):  # noqa: F811
+    running, pluck, seed  # noqa: F811
+):
     cluster, dice = running(**SMALL), random.Random(seed)
     daq = pluck.Cluster(cluster.config)
     # Run 1 outlasts run 2, and run 2's dump outlasts both.
@@ -108,8 +107,8 @@ def test_a_follower_of_an_archive_gives_the_runs_after_a_restore(running, pluck)
 
 
 def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away(
-    archiving, pluck
-):  # noqa: F811
+    archiving, pluck  # noqa: F811
+):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early", 2)
     eventually(lambda: list(pair[0].glob("*/volume-*[0-9a-f]/manifest.json")), "a first volume")
