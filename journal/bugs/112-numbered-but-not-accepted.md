@@ -1,6 +1,6 @@
 # A trigger that has a number but was not yet told `accepted` loses samples in a stall
 
-Status: a limit, stated in the promises
+Status: open
 
 **Found by** the project's own check of its promises, and reproduced by a model that wrote none of the code, checking a record of clients' requests.
 
@@ -21,3 +21,4 @@ That closes the bug, but one sick node then stops the whole detector, which is w
 What is left to try is a stage before numbering, in which each decision has a claim of its own and later ones can overtake it. Claims, admission, the recognition of retries, the `sequential` cursor and the end of a run all go by trigger numbers today, so each would have to change. It was not built.
 
 **Test.** `test_unkept_samples.py::test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it` asserts the cost.
+`test_accepted_means_that_the_samples_are_kept.py` asserts the promise, and is expected to fail. It has the way that another such model found later: one outage of the switch, in which no process stops.

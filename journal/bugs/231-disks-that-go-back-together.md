@@ -1,6 +1,6 @@
 # Disks that all go back to one moment pass for a power cut
 
-Status: a limit, stated in the promises
+Status: open
 
 **Found by** the model that fixed bug 192, as what that fix leaves.
 
@@ -15,5 +15,8 @@ cluster must start by itself and record its accepted triggers. The only preventi
 nodes is down.
 
 **Test.** The two cases of `test_all_disks_with_a_record_go_back` in `test_salvage.py`.
+
+**What is left, on real processes.** A model that wrote none of the code had two hosts lose their last 0.3 s in a power cut, while the third storage node lagged. 67 saved records vanished with no alarm, and `verify` passed.
+`test_a_saved_record_reads_or_its_loss_is_told.py::test_two_disks_lose_their_last_writes_while_the_third_host_lags` is expected to fail.
 
 **Cost.** None.

@@ -28,3 +28,17 @@ Its three new scenarios pass, but the simulator's seeds 1149, 1499 and 1669 fail
 The fix may cause that, since leaders that live only briefly never open the rings.
 
 `RingsThatBeginJustBeforeTheEndOfTheLastRecordKnowIt` shows the first case, and is expected to fail.
+
+## Further ways
+
+Models that wrote none of the code, testing links and dumps, got two differing complete records on real processes in these ways too. The causes come from reading.
+
+| The clock goes back | Likely cause |
+|---|---|
+| Into the time of earlier rings, while the readout process is paused | `ReuseMark::note_recorded` looks at the clock only at each Keep, and misses a pass between two |
+| While the readout process is paused and builders read the rings | The reuse mark rises only with a Keep, and the writer takes the stale one as leave to write those times again |
+| On a board that boots after its rings have opened | Its lag counts as a repeat only at the next Keep, and a waiting trigger is logged before that |
+| Likewise under a dump, while the trigger nodes stall | The dump's writer needs no Keep, and the leader marks only ordinary records |
+| In a reboot, under an accepted and unsaved trigger | New rings are told only the times of logged records |
+
+`test_a_complete_record_has_one_source.py::test_a_step_back_to_earlier_rings_is_known_though_the_readout_process_is_paused` shows the first, and is expected to fail. The other four have no test.

@@ -16,4 +16,4 @@ Its own scenario passed on four seeds. But in one run of the other tests, four f
 
 The echoes draw random numbers, so every seed takes another course. The last three may thus be faults that exist without the patch too.
 
-**Test.** `test_a_leader_whose_porter_is_halted_is_replaced` is expected to fail. It is not strict, since on a busy machine the lead may move for another reason.
+**Test.** `test_a_leader_whose_porter_is_halted_is_replaced` is expected to fail. On a busy machine the lead may move for another reason, so it passes only if three leaders in a row are replaced.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import processes
-from harness.known_bugs import known_bug, open_bug
+from harness.known_bugs import TRIES, known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
@@ -53,23 +53,26 @@ def test_an_operators_mistakes_leave_the_lead_where_it_is(running):
     assert (cluster.leader(), cluster.status()["epoch"]) == (leader, epoch)
 
 
-@open_bug(642, "a leader whose porter is halted keeps the lead", always_shows=False)
+@open_bug(642, "a leader whose porter is halted keeps the lead")
 def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
+    """Each leader in turn, since on a busy machine the lead may move once for another reason."""
     attach, detach, any_thread = 16, 17, 0x40000000
-    ptrace, leader = ctypes.CDLL(None).ptrace, cluster.leader()
-    (pid,) = cluster.pids(leader)
+    ptrace = ctypes.CDLL(None).ptrace
     with cluster.load() as load:
-        load.flows()
-        names = Path(f"/proc/{pid}/task").glob("*/comm")
-        (porter,) = [int(name.parent.name) for name in names if "porter" in name.read_text()]
-        if ptrace(attach, porter, None, None) != 0:
-            pytest.skip("this machine lets no single thread be halted")
-        os.waitpid(porter, any_thread)
-        try:
-            with known_bug():
-                eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", 3)
-        finally:
-            ptrace(detach, porter, None, None)
+        for _ in range(TRIES):
+            load.flows()
+            leader = cluster.leader()
+            (pid,) = cluster.pids(leader)
+            names = Path(f"/proc/{pid}/task").glob("*/comm")
+            (porter,) = [int(name.parent.name) for name in names if "porter" in name.read_text()]
+            if ptrace(attach, porter, None, None) != 0:
+                pytest.skip("this machine lets no single thread be halted")
+            os.waitpid(porter, any_thread)
+            try:
+                with known_bug():
+                    eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", 3)
+            finally:
+                ptrace(detach, porter, None, None)
 
 
 def offers(cluster):

@@ -4,6 +4,9 @@ import contextlib
 
 import pytest
 
+# A story that a stall of the machine could spoil is told so often. It ends as soon as its bug shows.
+TRIES = 3
+
 
 class BugShows(AssertionError):
     pass

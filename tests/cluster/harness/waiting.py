@@ -35,11 +35,18 @@ def on_time():
             os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
-def eventually(condition, what, seconds=PATIENCE_S, every=0.1):
-    """Returns the condition's first true value, and fails if a try that began in time gave none."""
+def within(seconds, condition, every=0.1):
+    """Returns the condition's first true value, or None if a try that began in time gave none."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         if value := condition():
             return value
         time.sleep(every)
+    return None
+
+
+def eventually(condition, what, seconds=PATIENCE_S, every=0.1):
+    """Returns the condition's first true value, and fails if there is none in time."""
+    if value := within(seconds, condition, every):
+        return value
     raise AssertionError(f"waited {seconds:.1f} s in vain for {what}")

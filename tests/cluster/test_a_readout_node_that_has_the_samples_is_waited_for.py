@@ -1,0 +1,152 @@
+"""Accepted triggers wait for a readout node that has their samples, until it delivers or is excluded."""
+
+import time
+
+from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
+from harness.boards import UDP, Board, packet
+from harness.client import window
+from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.waiting import eventually, now, within
+
+HOSTS = {
+    "control": [f"{role}-{n}" for role in ("trigger", "etcd", "storage") for n in range(3)] + ["monitor-0"],
+    "far": ["readout-0", "builder-0"],
+    "near": ["readout-1", "builder-1"],
+}
+NO_BUILDER_FAR = {**HOSTS, "far": ["readout-0"], "near": ["readout-1", "builder-0", "builder-1"]}
+NARROW = Detector(modules=2, channels=16, sample_period_ns=100_000, buffer_s=3)
+WIDE = Detector(modules=400, links_per_module=1, channels=1, sample_period_ns=100_000, buffer_s=3)
+SCATTERED = {"count": 10, "length": MS // 2, "modules": list(range(0, 200, 2))}
+# Far longer than the buffer. Each fault ends sooner once a record has been saved in it.
+FAULT_S = 25
+
+
+def accept_before(fault, cluster, count=1, length=50 * MS, **rest):
+    """Returns the client. The builders are paused until the fault is in place, so nothing is saved before."""
+    builders = cluster.pids(*cluster.names("builder"))
+
+    def attempt():
+        resume, begin = cluster.fail("pause", "the builders", pids=builders), now() + SECOND
+        begins = range(begin, begin + count * 2 * length, 2 * length)
+        client = cluster.client([window(f"{t}", t, t + length, send=0, **rest) for t in begins])
+        eventually(lambda: len(client.heard("accepted", "refused")) >= count, "the answers")
+        if not (refused := client.heard("refused")):
+            fault()
+        resume()
+        return not refused and client
+
+    return eventually(attempt, "all to be accepted")
+
+
+def reasons(cluster, outcomes):
+    assert {outcome.result for outcome in outcomes} == {"saved"}
+    records = cluster.objects("get", "--run", 1, *(outcome.trigger[1] for outcome in outcomes))
+    return {gap.reason for record in records for gap in gaps(record)}
+
+
+def assert_outlasts(cluster, client, mend, seconds=FAULT_S):
+    within(cluster.allow(seconds), lambda: any(not event["complete"] for event in client.heard("saved")))
+    mend()
+    lacking = reasons(cluster, client.finish())
+    with known_bug():
+        assert not lacking
+
+
+def drop_large_incoming_packets(cluster):
+    cluster.network.drop(cluster.network.others("far"), ["far"], over_bytes=1000)
+
+
+@open_bug(910, "a silent readout node is given up with the samples that it holds")
+def test_a_cut_for_longer_than_the_buffer_costs_no_samples(running):
+    cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
+
+    def cut():
+        cluster.network.split(["far"], cluster.network.others("far"))
+
+    assert_outlasts(cluster, accept_before(cut, cluster), cluster.network.heal)
+
+
+@open_bug(911, "a Keep that is larger than a packet silences its node")
+def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):
+    for _ in range(TRIES):
+        cluster = running(detector=WIDE, hosts=HOSTS, isolated=True, settings={"detector.hold_s": 10})
+
+        def drop_and_claim():
+            cluster.network.split(["far"], cluster.network.others("far"), over_bytes=1000)
+            begins = range(now() + 2 * SECOND, now() + 4 * SECOND, 20 * MS)
+            others = cluster.client(
+                [window(f"{t}", t, t + MS, send=0, random={"count": 100}) for t in begins]
+            )
+            others.wait_for("start")
+
+        assert_outlasts(cluster, accept_before(drop_and_claim, cluster, length=SECOND), cluster.network.heal)
+
+
+@open_bug(912, "the leader's large echo blocks its Keeps", always_shows=False)
+def test_a_wrong_mtu_costs_no_samples_with_no_new_claims(running):
+    cluster = running(detector=WIDE, hosts=NO_BUILDER_FAR, isolated=True)
+    client = accept_before(lambda: drop_large_incoming_packets(cluster), cluster, **SCATTERED)
+    assert_outlasts(cluster, client, cluster.network.heal, seconds=10)
+
+
+@open_bug(913, "a readout node whose answers are late is given up")
+def test_a_very_slow_port_costs_no_samples(running):
+    """Its queue holds 20 s of packets."""
+    for _ in range(TRIES):
+        cluster, mends = running(detector=NARROW, hosts=HOSTS, isolated=True), []
+        cluster.spawn("pulse", "--hz", 50, "--before", "20ms", "--random", 1)
+
+        def slow_down():
+            mends.append(cluster.network.throttle("far", mbit=0.1, sending=True))
+
+        assert_outlasts(
+            cluster, accept_before(slow_down, cluster, count=20), lambda: [mend() for mend in mends]
+        )
+
+
+@open_bug(914, "an exclusion does not free the triggers of a node that was given up")
+def test_excluding_a_node_that_cannot_deliver_frees_its_triggers(running):
+    for _ in range(TRIES):
+        cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
+        network = cluster.network
+        cluster.spawn("pulse", "--hz", 20, "--before", "20ms", "--modules", 1)
+        client = accept_before(lambda: network.drop(["far"], network.others("far"), over_bytes=1000), cluster)
+        logs = list(cluster.root.glob("state/logs/trigger-*"))
+        within(FAULT_S, lambda: any("readout-0 fails to deliver" in log.read_text() for log in logs))
+        time.sleep(cluster.allow(3))  # For the job that was under way to fail.
+        cluster.pluck("exclude", "--module", 0)
+        with known_bug():
+            eventually(lambda: client.heard("saved"), "the trigger to be saved", cluster.allow(5))
+        cluster.stop_run()
+
+
+@open_bug(915, "one link's wild timestamp silences its readout node")
+def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(running):
+    detector = Detector(modules=4, links_per_module=1, sample_period_ns=200_000, buffer_s=3)
+    cluster = running(detector=detector, settings=UDP)
+    elsewhere = Board(cluster, lambda first: [packet(2, first), packet(3, first)], readout=1)
+    with Board(cluster) as board, elsewhere:
+        cluster.wait_until_healthy()
+        board.packets = lambda first: [packet(0, first), packet(1, first, stamp=first | 1 << 55)]
+        begins = range(now() + SECOND, now() + FAULT_S * SECOND, 100 * MS)
+        client = cluster.client([window(f"{t}", t, t + MS) for t in begins])
+
+        def spoilt():
+            return [event for event in client.heard("saved", "refused") if not event.get("complete")]
+
+        eventually(lambda: spoilt() or client.process.poll() is not None, "the answers")
+        with known_bug():
+            assert not spoilt()
+
+
+@open_bug(916, "a request that is larger than a packet never arrives")
+def test_a_wrong_mtu_on_the_way_in_is_gone_round_with_many_small_windows(running):
+    for _ in range(TRIES):
+        cluster = running(detector=WIDE, hosts=NO_BUILDER_FAR, isolated=True)
+        client = accept_before(lambda: drop_large_incoming_packets(cluster), cluster, **SCATTERED)
+        with known_bug():
+            eventually(
+                lambda: len(client.heard("saved")) == SCATTERED["count"], "all to be saved", cluster.allow(8)
+            )
+            assert not reasons(cluster, client.finish())

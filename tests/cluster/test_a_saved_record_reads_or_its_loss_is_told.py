@@ -1,0 +1,154 @@
+"""A saved record never goes without a word."""
+
+import os
+import shutil
+
+from checker.detector import Detector
+from harness import archives, processes
+from harness.blobs import packs
+from harness.client import decision
+from harness.histories import SMALL, Machines, cut_power, save, start_hosts, verdict
+from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually, within
+from test_racks import racks_for, shape
+
+DETECTOR = Detector(modules=2)
+ONE_HOST = {**SMALL, "detector": DETECTOR}
+
+
+def copy_state(source, target, *left_out):
+    shutil.copytree(
+        source, target, symlinks=True, ignore=shutil.ignore_patterns("ballast-*", "*.sock", *left_out)
+    )
+
+
+def try_to_save(cluster, key, seconds=30):
+    """The keys that were called saved. Waiting instead breaks no promise."""
+    client = cluster.client([decision(key)])
+    within(seconds, lambda: client.heard("saved"))
+    client.process.kill()
+    return {event["key"] for event in client.heard("saved")}
+
+
+def readable(cluster):
+    records = cluster.objects("get", "--run", 1, "--from", 0, expect=None)
+    return {record["key"] for record in records if record["complete"]}
+
+
+def assert_read_or_told(cluster, saved):
+    def is_told():
+        return {"data_lost", "other_history", "log_end_unknown"} & set(cluster.status()["alarm_kinds"])
+
+    if verdict(cluster)["leader"]:
+        with known_bug():
+            assert saved <= readable(cluster) or within(5, is_told)
+
+
+@open_bug(231, "a commit has only two witnesses")
+def test_two_disks_lose_their_last_writes_while_the_third_host_lags(configured):
+    hosts = {host: THREE_SERVERS[host] for host in "abc"} | {
+        "a": THREE_SERVERS["a"] + THREE_SERVERS["detector"]
+    }
+    for _ in range(TRIES):
+        cluster = configured(hosts=hosts, detector=DETECTOR)
+        machines = Machines(cluster)
+        machines.up()
+        cluster.start_run()
+        save(cluster, "early", 2)
+        nodes = cluster.objects("nodes", "-c", machines.files["c"])
+        third = [node["pid"] for node in nodes if node["name"] in hosts["c"] and node["pid"]]
+        third.append(processes.parent_of(third[0]))
+        cluster.fail("pause", "the third host", pids=third)
+        resume = cluster.fail("pause", "the others", pids=list(set(cluster.servers()) - set(third)))
+        for host in "ab":
+            copy_state(machines.state(host), cluster.root / f"old-{host}", "etcd-?")
+        resume()
+        saved = try_to_save(cluster, "last")
+        cut_power(cluster)
+        for host in "ab":
+            shutil.rmtree(machines.state(host))
+            (cluster.root / f"old-{host}").rename(machines.state(host))
+        machines.start()
+        assert_read_or_told(cluster, saved)
+        cut_power(cluster)
+
+
+@open_bug(931, "after a timeout a record is saved within one rack")
+def test_a_record_that_is_saved_in_a_stall_of_other_racks_reads_without_its_own(running):
+    for _ in range(TRIES):
+        cluster = running(**{**shape(6), "detector": Detector(modules=6)}, racks=racks_for(6))
+        saved = try_to_save(cluster, "before")
+        resume = cluster.pause(*(f"storage-{n}" for n in range(2, 6)))
+        for n in range(2):
+            saved |= try_to_save(cluster, f"in the stall {n}", 5)
+        own_rack = "storage-0", "storage-1", "storage-6"
+        restart = cluster.kill(*own_rack, "builder-0", "builder-1", "readout-0", "readout-1")
+        cluster.wipe(*own_rack)
+        resume()
+        restart()
+        cluster.wait_until_healthy()
+        with known_bug():
+            assert saved <= readable(cluster)
+        cut_power(cluster)
+
+
+@open_bug(932, "what is saved during a move of the folder goes unseen")
+def test_the_folder_of_a_running_cluster_is_copied_and_then_deleted(running):
+    for _ in range(TRIES):
+        cluster = running(**ONE_HOST)
+        save(cluster, "early", 2)
+        resume = cluster.fail("pause", "everything", pids=cluster.servers())
+        copy_state(cluster.root / "state", cluster.root / "moved")
+        resume()
+        saved = try_to_save(cluster, "during the move")
+        resume = cluster.fail("pause", "everything", pids=cluster.servers())
+        shutil.rmtree(cluster.root / "state")
+        resume()
+        saved |= try_to_save(cluster, "after the move", 1)
+        cluster.kill_everything()
+        cluster.reconfigure(settings={"cluster.dir": "moved"})
+        start_hosts(cluster)
+        if cluster.servers():  # A start that is refused tells of it too.
+            assert_read_or_told(cluster, saved)
+        cut_power(cluster)
+
+
+def archive_a_run(configured):
+    """Returns the cluster, one of the packs of its 4 records, and each folder's file with that pack."""
+    settings = {"archive.dirs": ["a", "b"], "archive.same_filesystem": True, "archive.volume_s": 600}
+    cluster = configured(**ONE_HOST, settings=settings)
+    pair = archives.folders(cluster)
+    cluster.up()
+    cluster.start_run()
+    save(cluster, "k", 4)
+    pack = archives.logged_packs(cluster)[0].data
+    cluster.stop_run()
+    eventually(lambda: not packs(cluster, 1), "the run to be archived and freed")
+    files = [next(file for file in folder.glob("run-*/*/*") if pack in file.read_bytes()) for folder in pair]
+    return cluster, pack, files
+
+
+@open_bug(933, "nothing reads an archived volume again")
+def test_rot_in_one_archive_folder_is_mended_or_told(configured):
+    cluster, pack, (file, _) = archive_a_run(configured)
+    cluster.down()
+    archives.flip(file, file.read_bytes().index(pack) + len(pack) // 2)
+    cluster.up()
+
+    def is_mended_or_told():
+        alarms = str(cluster.status()["alarms"])
+        return pack in file.read_bytes() or file.parent.name in alarms or "damaged" in alarms
+
+    with known_bug():
+        eventually(is_mended_or_told, "a repair or an alarm", 8)
+
+
+@open_bug(934, "a file without its index gives none of its packs")
+def test_the_last_copy_of_a_file_gives_its_packs_without_its_index(configured):
+    cluster, _, (lost, cut) = archive_a_run(configured)
+    (entry,) = (file for file in archives.manifest(cut.parent)["files"] if file["name"] == cut.name)
+    lost.unlink()
+    os.truncate(cut, entry["size"] - 16 - entry["blobs"] * archives.ENTRY.size)
+    with known_bug():
+        assert len(readable(cluster)) == 4

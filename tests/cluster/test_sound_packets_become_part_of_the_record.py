@@ -1,0 +1,114 @@
+"""Samples that arrive whole, in time and nearly in order are kept."""
+
+import dataclasses
+import time
+
+from checker.detector import MS, SECOND
+from checker.records import gaps
+from harness.boards import BOOTED, FRAME, PROOF_S, SLOW, UDP, Board, frame_at, packet
+from harness.client import window
+from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.waiting import eventually, now
+from test_two_passes import save
+
+ONE_LINK = dataclasses.replace(SLOW, modules=1, links_per_module=1, buffer_s=20)
+
+
+def wait_for_a_complete_record(cluster, lag=0):
+    def is_complete():
+        begin = now() - lag
+        (outcome,) = cluster.submit(window(f"probe {begin}", begin, begin + 100 * MS))
+        return outcome.last.get("complete")
+
+    eventually(is_complete, "a complete record")
+
+
+@open_bug(919, "a stall gives up a lagging link for its whole lag")
+def test_a_lagging_link_is_waited_for_again_after_a_pause(running):
+    cluster, lag = running(detector=ONE_LINK, readouts=1, settings=UDP), 12 * SECOND
+    with Board(cluster, lambda first: [packet(0, first - frame_at(lag))]):
+        for attempt in range(TRIES):
+            wait_for_a_complete_record(cluster, lag)
+            resume = cluster.pause("link-0")
+            time.sleep(4)
+            begin = now() - SECOND
+            resume()
+            time.sleep(1)
+            record = save(cluster, f"not yet due {attempt}", begin, begin + 100 * MS)
+            with known_bug():
+                assert not gaps(record)
+
+
+@open_bug(921, "joined packets that are queued when joining ends count as damaged")
+def test_queued_packets_outlast_the_first_burst_of_two_links(running):
+    cluster = running(detector=dataclasses.replace(ONE_LINK, links_per_module=2), readouts=1, settings=UDP)
+    sent = []
+
+    def halves(link, first):
+        return [packet(link, first + offset, FRAME // 2) for offset in (0, FRAME // 2)]
+
+    def link_by_link(first):
+        for link in (0, 1):
+            board.send_together(*halves(link, first))
+        return []
+
+    def both_links_at_first(first):
+        sent.append(first)
+        if len(sent) > 1:
+            return link_by_link(first)
+        board.send_together(*halves(0, first), *halves(1, first))
+        return []
+
+    with Board(cluster) as board:
+        wait_for_a_complete_record(cluster)
+        board.packets = link_by_link
+        resume = cluster.pause("link-0")
+        board.packets = both_links_at_first
+        eventually(lambda: len(sent) > 70, "more bursts than are received at once", every=0.005)
+        resume()
+        begin = sent[0] * SLOW.sample_period_ns
+        record = save(cluster, "queued", begin, begin + 300 * MS)
+    with known_bug():
+        assert not gaps(record)
+
+
+@open_bug(922, "overtaken packets do not count towards believing a link")
+def test_a_reboot_costs_no_more_on_a_path_that_reorders(running):
+    cluster = running(detector=ONE_LINK, readouts=1, settings=UDP)
+
+    def backwards(first, boot=1, booted=BOOTED):
+        return [
+            packet(0, n, 4, boot=boot, count=n - booted) for n in reversed(range(first, first + FRAME, 4))
+        ]
+
+    with Board(cluster, backwards) as board:
+        wait_for_a_complete_record(cluster)
+        begin = now() + 200 * MS
+        reboot = frame_at(begin)
+        board.packets = lambda first: backwards(first) if first < reboot else backwards(first, 2, reboot)
+        record = save(cluster, "reboot", begin, max(begin, now()) + 2 * SECOND)
+    with known_bug():
+        assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns <= 1.5 * PROOF_S * SECOND
+
+
+@open_bug(923, "a burst makes the sorter give up a hole at once")
+def test_a_packet_may_be_overtaken_within_a_burst(running):
+    detector = dataclasses.replace(ONE_LINK, channels=64, buffer_s=10)
+    cluster, silence = running(detector=detector, readouts=1, settings=UDP), bytes(2 * 64 * FRAME)
+    with Board(cluster, lambda first: [packet(0, first, payload=silence)]) as board:
+        wait_for_a_complete_record(cluster)
+        plain, held = board.packets, []
+
+        def in_a_burst(first):
+            held.append(first)
+            if len(held) < 60:
+                return []
+            board.packets = plain
+            return [packet(0, n, payload=silence) for n in held[1:] + held[:1]]
+
+        board.packets = in_a_burst
+        eventually(lambda: board.packets is plain, "the burst")
+        begin = held[0] * SLOW.sample_period_ns
+        record = save(cluster, "burst", begin, begin + 200 * MS)
+    with known_bug():
+        assert not gaps(record)

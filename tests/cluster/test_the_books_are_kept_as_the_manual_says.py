@@ -1,0 +1,42 @@
+"""The history has every command that succeeded, and no number of a dump's volume is left out."""
+
+import re
+from pathlib import Path
+
+from harness import archives
+from harness.client import decision
+from harness.histories import save
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually
+
+FORMAT = Path(__file__).parents[2] / "docs" / "reference" / "archive-format.md"
+
+
+@open_bug(929, "a command that needs nothing of the leader is not entered")
+def test_the_history_has_an_archive_command_that_only_mended_a_file(cluster):
+    def entries():
+        return sum(
+            entry["kind"] == "command" and "archiv" in str(entry) for entry in cluster.objects("history")
+        )
+
+    save(cluster, "k", 2)
+    cluster.stop_run()
+    pair = archives.folders(cluster)
+    archives.archive(cluster, pair)
+    next(pair[0].glob("run-*/*/pack*")).unlink()
+    archives.archive(cluster, pair)
+    eventually(entries, "the first command's entry")
+    with known_bug():
+        eventually(lambda: entries() == 2, "the second command's entry", cluster.allow(3))
+
+
+@open_bug(930, "the first dump's volume has the second number")
+def test_the_first_dumps_volume_has_the_first_number(cluster):
+    first = int(re.search(r"numbered from ([\d,]+)", FORMAT.read_text())[1].replace(",", ""))
+    assert cluster.results(decision("supernova", modules="all", dump=True)) == ["saved"]
+    cluster.stop_run()
+    pair = archives.folders(cluster)
+    archives.archive(cluster, pair)
+    (volume,) = pair[0].glob("run-*/*dump-*")
+    with known_bug():
+        assert archives.manifest(volume)["volume"] == first
