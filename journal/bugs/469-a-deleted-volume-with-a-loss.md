@@ -13,3 +13,6 @@ Status: open
 **What is left.** Keep the bounds of such a volume in the log until its loss is accepted. That changes the page's format.
 
 **Test.** `test_archive_changes.py::test_a_loss_can_be_accepted_after_its_volume_was_deleted` is expected to fail.
+
+**Tried, and not taken.** [This patch](469-giving-up-only-the-pages.patch) lets `--accept-losses` give up the run's lost pages without the volume, so that later pages are freed. Its test passed.
+But the volume's packs and the alarm stay, so it adds a second way to release and still needs the fix above.
