@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/retirement.h"
+
 namespace pluck {
 namespace {
 
@@ -14,12 +16,11 @@ bool covers_the_retired(const Config& config, const ClusterStatus& status, const
   });
 }
 
-std::vector<const Node*> draining_nodes(const Config& config, const ClusterStatus& status,
-                                        const LogState& state) {
+std::vector<const Node*> present_draining_nodes(const Config& config, const ClusterStatus& status,
+                                                const LogState& state) {
   std::vector<const Node*> draining;
   for (const Node& node : config.nodes_of(Role::storage)) {
-    if (status.is_retired(node.id) && !is_absent(status, node) &&
-        std::ranges::count(state.drained, StorageId{node.index}) == 0) {
+    if (status.is_retired(node.id) && !is_absent(status, node) && !is_drained(state, StorageId{node.index})) {
       draining.push_back(&node);
     }
   }
@@ -86,7 +87,7 @@ std::vector<StorageId> newly_drained(const Config& config, const ClusterStatus& 
                                      const LogState& state) {
   std::vector<StorageId> drained;
   if (count_single_copies(config, status) == 0) {
-    for (const Node* node : draining_nodes(config, status, state)) {
+    for (const Node* node : present_draining_nodes(config, status, state)) {
       if (find_metric(*status.reports[node->id.value], "repairing") == 0) {
         drained.emplace_back(node->index);
       }
@@ -97,12 +98,21 @@ std::vector<StorageId> newly_drained(const Config& config, const ClusterStatus& 
 
 bool is_drained(const ClusterStatus& status, const Node& node) {
   const LogState* state = log_state(status);
-  return node.role == Role::storage && state != nullptr &&
-         std::ranges::count(state->drained, StorageId{node.index}) > 0;
+  return node.role == Role::storage && state != nullptr && is_drained(*state, StorageId{node.index});
 }
 
 bool is_any_draining(const Config& config, const ClusterStatus& status, const LogState& state) {
-  return !draining_nodes(config, status, state).empty();
+  return !present_draining_nodes(config, status, state).empty();
+}
+
+std::vector<const Node*> absent_draining_nodes(const Config& config, const ClusterStatus& status) {
+  std::vector<const Node*> absent;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (status.is_retired(node.id) && is_absent(status, node) && !is_drained(status, node)) {
+      absent.push_back(&node);
+    }
+  }
+  return absent;
 }
 
 }  // namespace pluck

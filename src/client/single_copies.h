@@ -25,5 +25,7 @@ std::vector<StorageId> newly_drained(const Config& config, const ClusterStatus& 
 bool is_drained(const ClusterStatus& status, const Node& node);
 /// Whether a retired node is at work that the log does not call drained yet.
 bool is_any_draining(const Config& config, const ClusterStatus& status, const LogState& state);
+/// Those that are not at work.
+std::vector<const Node*> absent_draining_nodes(const Config& config, const ClusterStatus& status);
 
 }  // namespace pluck

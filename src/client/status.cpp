@@ -5,6 +5,7 @@
 
 #include "client/single_copies.h"
 #include "format/etcd_messages.h"
+#include "log/retirement.h"
 
 namespace pluck {
 namespace {
@@ -211,10 +212,11 @@ ClusterStatus StatusPoll::result() const {
     }
   }
   status.single_copy_blobs = count_single_copies(config_, status);
-  // An operator may take a disk away as soon as this is zero, and an open dump makes new single copies.
+  // An operator may take a disk away as soon as this is zero. Only a draining node knows all that it has yet
+  // to pass on, and an open dump makes new single copies.
   if (const LogState* state = log_state(status);
       state != nullptr && status.single_copy_blobs == 0 &&
-      (is_any_draining(config_, status, *state) || !state->dumps.open.empty())) {
+      (!draining_nodes(*state).empty() || !state->dumps.open.empty())) {
     status.single_copy_blobs.reset();
   }
   return status;

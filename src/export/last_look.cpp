@@ -1,11 +1,14 @@
 #include "export/last_look.h"
 
+#include "client/single_copies.h"
+
 namespace pluck {
 namespace {
 
 constexpr int most_looks = 3;
 
-/// Nothing if a node in service is absent: it could come, hand data over and go without changing any.
+/// Nothing if a node is absent that has not drained: it could come, hand data over and go without changing
+/// any.
 Result<std::optional<ClusterSigns>> signs_of_returns(const Config& config, Client& client) {
   return client.status().map([&](const ClusterStatus& status) -> std::optional<ClusterSigns> {
     ClusterSigns signs;
@@ -16,7 +19,7 @@ Result<std::optional<ClusterSigns>> signs_of_returns(const Config& config, Clien
       if (!is_absent(status, node)) {
         signs.emplace_back(
             ReturnSigns{metric("start_time_seconds"), static_cast<uint64_t>(metric("found_blobs_total"))});
-      } else if (status.is_retired(node.id)) {
+      } else if (is_drained(status, node)) {
         signs.emplace_back();
       } else {
         return std::nullopt;

@@ -206,8 +206,9 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
 /// The copy in force, if the supervisor has had to take up the cluster's configuration instead of this one.
 std::optional<Config> replacement_of(const Config& config, const std::filesystem::path& file) {
   std::optional<HostCopy> copy = copy_in_force(config.dir, file);
-  if (!copy || (copy->config.source.text == config.source.text &&
-                addresses_of(copy->config) == addresses_of(config))) {
+  if (!copy ||
+      (copy->config.source.text == config.source.text && shape_of(copy->config) == shape_of(config) &&
+       addresses_of(copy->config) == addresses_of(config))) {
     return std::nullopt;
   }
   return std::move(copy->config);

@@ -495,8 +495,16 @@ class AlarmFinder {
     // After a start the storage nodes need a moment to find each other's copies.
     const bool is_settling = was_just_started(status_, config_) && status_.not_answering.empty() &&
                              (!status_.leader || status_.trigger->led_for < longest_settling);
-    if (const uint64_t count = count_unplanned_single_copies(config_, status_);
-        count > 0 && !is_settling && !is_starting(status_, config_)) {
+    const SilentNodes::Nodes undrained = absent_draining_nodes(config_, status_);
+    if (!undrained.empty() && !is_starting(status_, config_)) {
+      raise("single_copies",
+            fmt::format(
+                "a retired node is out that may have the only copies of saved data ({}); bring it back, "
+                "or give it up by repeating `pluck retire`",
+                some_names(undrained)))
+          .is({lacking_copies});
+    } else if (const uint64_t count = count_unplanned_single_copies(config_, status_);
+               count > 0 && !is_settling && !is_starting(status_, config_)) {
       raise("single_copies",
             fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)", count))
           .is({lacking_copies});

@@ -150,8 +150,8 @@ def test_a_node_that_falls_silent_later_may_still_have_the_only_copies(configure
             pack.destroy()
     for disk in disks:
         disk.free()
-    cluster.wait_for_two_copies()
-    time.sleep(4)  # For the leader to judge several times.
+    time.sleep(GOSSIP_S + 4)  # For the others to finish their repairs, and the leader to judge several times.
+    assert cluster.status()["single_copy_blobs"] != 0
     cluster.down()
     cluster.up()
     assert cluster.verifies(1)

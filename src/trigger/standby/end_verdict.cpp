@@ -157,6 +157,17 @@ std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys) 
   return rift.old.size() < 2 ? std::nullopt : std::optional(rift);
 }
 
+std::optional<LogPlace> find_restored_place(StorageId node, const PageHeader& newest,
+                                            const Surveys& surveys) {
+  const auto stamp_of = [&](StorageId each) { return reached_by(surveys.at(each).value()); };
+  std::optional<LogPlace> place;
+  const Rift rift = find_rift(newest, surveys).value_or(Rift{});
+  for (const StorageId old : rift.old) {
+    place = std::max(place, stamp_of(old));
+  }
+  return stamp_of(node) <= place ? place : std::nullopt;
+}
+
 std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, const Witness& furthest,
                                             Surveys& surveys) {
   if (!has_idle_tail(newest, furthest, surveys)) {

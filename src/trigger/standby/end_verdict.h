@@ -29,6 +29,8 @@ struct Rift {
   std::optional<StorageId> later;  ///< One that has got furthest, and has not gone back.
 };
 std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys);
+/// How far the old folders of a rift have got, if the node's folder has got no further.
+std::optional<LogPlace> find_restored_place(StorageId node, const PageHeader& newest, const Surveys& surveys);
 
 /// Why the log may have gone on beyond `newest`, or nothing if it has not.
 std::optional<std::string> doubt_about_end(const PageHeader& newest, const Surveys& surveys);

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "log/reserve.h"
+#include "log/retirement.h"
+#include "trigger/standby/end_verdict.h"
 
 namespace pluck {
 namespace {
@@ -51,9 +53,19 @@ std::vector<StorageId> HeadSearch::out_of_service(const std::set<StorageId>& gon
   return nodes;
 }
 
+std::vector<StorageId> HeadSearch::draining() const {
+  return has_page() ? draining_nodes(evidence_.newest->header.state) : std::vector<StorageId>{};
+}
+
 std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) const {
   const Surveys& heard = evidence_.surveys;
-  const std::vector<StorageId> out = out_of_service(gone);
+  std::vector<StorageId> out = out_of_service(gone);
+  // A draining node has no newer page, but nobody would ask for its packs once it has left the configuration.
+  for (const StorageId node : draining()) {
+    if (!heard.contains(node)) {
+      std::erase(out, node);
+    }
+  }
   std::vector<StorageId> nodes;
   // The newest page may name nodes that the configuration has dropped, and they may have newer ones.
   const size_t named =
@@ -103,7 +115,7 @@ bool HeadSearch::is_spent() const {
 void HeadSearch::advance(const std::set<StorageId>& gone) {
   if (!verdict_ && !adoption_ && !reading_) {
     evidence_.witnesses = list_witnesses(evidence_.surveys, context_.notes);
-    const Result<LogSide> side = choose_side(evidence_.surveys, evidence_.witnesses, choice());
+    const Result<LogSide> side = choose_side(evidence_.surveys, evidence_.witnesses, choice(), restored_to_);
     const std::optional<LabelledBlob> head = side ? newest_page(side->sift(evidence_.surveys)) : std::nullopt;
     if (!head) {
       evidence_.newest.reset();
@@ -111,16 +123,25 @@ void HeadSearch::advance(const std::set<StorageId>& gone) {
     if (head && (!has_page() || evidence_.newest->ref.id != head->ref.id)) {
       read(*head);
     } else if (awaited(gone).empty() && awaited_hosts(gone).empty()) {
-      if (side) {
-        adoption_.emplace(context_.blobs, *side, evidence_.surveys, evidence_.newest);
-      } else {
+      if (!side) {
         conclude(side);
+      } else if (!falls_back_to_restored(*side)) {
+        adoption_.emplace(context_.blobs, *side, evidence_.surveys, evidence_.newest);
       }
     }
   }
   if (const std::optional<Result<LogSide>> side = !verdict_ && adoption_ ? adoption_->poll() : std::nullopt) {
     conclude(*side);
   }
+}
+
+/// It takes the newest page of the whole history to show a rift. The next step then finds the old side's.
+bool HeadSearch::falls_back_to_restored(const LogSide& side) {
+  if (choice().kind != SalvageChoice::Kind::from || restored_to_ || !has_page()) {
+    return false;
+  }
+  restored_to_ = find_restored_place(choice().node, evidence_.newest->header, side.sift(evidence_.surveys));
+  return restored_to_.has_value();
 }
 
 void HeadSearch::read(const LabelledBlob& head) {

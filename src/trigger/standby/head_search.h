@@ -48,6 +48,8 @@ class HeadSearch {
 
  private:
   std::vector<StorageId> out_of_service(const std::set<StorageId>& gone) const;
+  std::vector<StorageId> draining() const;
+  bool falls_back_to_restored(const LogSide& side);
   void read(const LabelledBlob& head);
   void conclude(const Result<LogSide>& side);
 
@@ -56,6 +58,7 @@ class HeadSearch {
   Instant began_at_;
   std::set<StorageId> running_on_;  ///< They have not restarted since they obeyed a leader.
   Evidence evidence_;
+  std::optional<LogPlace> restored_to_;  ///< If the operator has chosen the old side of a rift.
   std::optional<Adoption> adoption_;
   bool reading_ = false;
   bool has_failed_ = false;

@@ -20,16 +20,17 @@ LogSide side_of(Lineage lineage, std::span<const Witness> witnesses) {
 }
 
 /// Most nodes of a large cluster lack the latest pages, so the side reaches as far as any of its folders.
-Result<LogSide> side_of_node(StorageId node, const Surveys& surveys, std::span<const Witness> witnesses) {
+Result<LogSide> side_of_node(StorageId node, const Surveys& surveys, std::span<const Witness> witnesses,
+                             std::optional<LogPlace> reach) {
   const auto own = surveys.find(node);
   if (own == surveys.end() || !own->second || !own->second->folder.reached) {
     return failure("storage-{} has no history: it does not answer, or its folder is empty", node);
   }
   LogSide side = side_of(own->second->lineage, witnesses);
-  for (LogPlace reach = own->second->folder.reached->place; std::exchange(side.limit, reach) != reach;) {
+  while (reach && std::exchange(side.limit, reach) != reach) {
     for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
       if (survey && survey->newest && side.has(survey->folder)) {
-        reach = std::max(reach, {survey->newest->label.epoch, survey->newest->label.page});
+        reach = std::max(*reach, {survey->newest->label.epoch, survey->newest->label.page});
       }
     }
   }
@@ -77,11 +78,12 @@ Surveys LogSide::sift(Surveys surveys) const {
   return surveys;
 }
 
-Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses,
-                            SalvageChoice choice) {
+Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice,
+                            std::optional<LogPlace> restored_to) {
   if (choice.kind != SalvageChoice::Kind::newest) {
-    return choice.kind == SalvageChoice::Kind::empty ? LogSide{}
-                                                     : side_of_node(choice.node, surveys, witnesses);
+    return choice.kind == SalvageChoice::Kind::empty
+               ? LogSide{}
+               : side_of_node(choice.node, surveys, witnesses, restored_to);
   }
   std::vector<Witness> folders;
   std::ranges::copy_if(witnesses, std::back_inserter(folders),

@@ -20,7 +20,9 @@ struct LogSide {
 };
 
 /// Unless an operator names another, the side is the one whose history explains every folder. Fails if there
-/// is none, and says why.
-Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice);
+/// is none, and says why. Folders of one history may be far apart, so a named node's side has them all,
+/// unless it is `restored_to` a place.
+Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice,
+                            std::optional<LogPlace> restored_to);
 
 }  // namespace pluck

@@ -364,6 +364,19 @@ TEST_P(Bookmarked, ARestoreThatMissesOneFolderNeedsAChoiceAfterACrashToo) {
   salvager->salvage({SalvageChoice::Kind::from, third});
 }
 
+TEST_P(Bookmarked, ASalvageFromRestoredFoldersGivesUpOnlyTheLaterOne) {
+  start();
+  trial->faults.snapshot_disk(first);
+  roll_run();
+  trial->faults.snapshot_disk(second);
+  roll_run();
+  trial->run_for(bookmark_lag);
+  restore({first, second});
+  EXPECT_NE(doubt_at_cold_start(), "");
+  EXPECT_THAT(salvager->plan({SalvageChoice::Kind::from, first}).refused, testing::ElementsAre(third));
+  salvager->salvage({SalvageChoice::Kind::from, third});
+}
+
 TEST_P(Bookmarked, FoldersThatCouldNotBeStampedInANewEraHaveNotGoneBack) {
   start(small_config({.storage = 4}));
   trial->run_for(bookmark_lag);

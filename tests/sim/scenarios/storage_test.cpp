@@ -1,4 +1,5 @@
 // Disks that fill, fail or forget, and finding the log on them again.
+#include "client/single_copies.h"
 #include "client/status.h"
 #include "sim/scenarios/scenario.h"
 
@@ -204,8 +205,10 @@ TEST_P(Scenario, ASilentRetiredNodeIsDrainedOnlyByAnOperatorsWord) {
   run_traffic(trial, 1s);
   trial.faults.lose_disk(first, DiskLoss::wiped, 1h);
   carry_out(SetRetired{first, true});
-  trial.await("the others to make up for it", [&] { return poll_status(trial).single_copy_blobs == 0; });
+  trial.await("the others to make up for it",
+              [&] { return count_single_copies(trial.config, poll_status(trial)) == 0; });
   trial.run_for(5s);
+  EXPECT_EQ(poll_status(trial).single_copy_blobs, std::nullopt);
   EXPECT_TRUE(trial.ledger.state().drained.empty());
   carry_out(SetRetired{.storage = first, .retired = true, .is_gone = true});
   EXPECT_EQ(trial.ledger.state().drained, std::vector{first});

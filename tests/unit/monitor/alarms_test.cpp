@@ -320,9 +320,11 @@ TEST_F(Alarms, BuildersThatMissADeadReadoutNodeAddNone) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("readout_silent", "readout-3")));
 }
 
-TEST_F(Alarms, ARetiredStorageNodeIsNotMissed) {
+TEST_F(Alarms, ARetiredStorageNodeIsMissedOnlyUntilItHasDrained) {
   report_of("storage-1").reset();
   status.retired = {config.find_node("storage-1").value()};
+  EXPECT_THAT(alarms(), ElementsAre(alarm("single_copies", "repeating `pluck retire`")));
+  state().drained = {StorageId{1}};
   EXPECT_THAT(alarms(), IsEmpty());
 }
 
