@@ -1,6 +1,6 @@
 # Takeovers beside restarts of the builders overfill the room
 
-Status: a limit, stated in the promises
+Status: open
 
 **Found by** the model that fixed [56](056-takeover-overfills-the-room.md), as what that fix leaves.
 
@@ -11,3 +11,4 @@ Status: a limit, stated in the promises
 **Fix.** Not tried. The leader could also log what the builders have told it, which would leave only the packs of the last moment. That needs a new kind of entry in pages, and takes room on the disks that are short of it. To set aside room three times would only move the limit by one takeover, and refuse more triggers. So no small fix is known.
 
 **Test.** `test_room_under_faults.py` shows that the record waits with an alarm, and that `down` does not give up its samples.
+`test_an_accepted_record_is_saved_however_often_it_is_stored` in `test_room_can_be_won_back.py` is expected to fail.

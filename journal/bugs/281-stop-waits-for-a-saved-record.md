@@ -1,6 +1,6 @@
 # After a takeover, `run stop` can wait for a record that was called saved already
 
-Status: a limit, stated in the promises
+Status: open
 
 **Found by** a model that wrote none of the code, trying the fix of [221](221-new-leader-says-saved-unchecked.md), which caused it.
 
@@ -13,5 +13,6 @@ each swap in etcd also said which pages had passed the gate, and `saved` waited 
 To pass the record unchecked would bring 221 back, which is worse.
 
 **Test.** `test_a_saved_record_holds_up_no_stop.py` shows that the run stops once there is room.
+`test_a_saved_record_holds_up_no_stop_after_a_takeover_beside_a_full_disk` in `test_room_can_be_won_back.py` is expected to fail. It is not strict, since the leader must die before it writes another page, which cannot be forced from outside.
 
 **Cost.** None.

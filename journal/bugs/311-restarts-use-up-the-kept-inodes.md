@@ -1,6 +1,6 @@
 # Restarts use up the inodes that a full disk keeps back
 
-Status: a limit, stated in the promises
+Status: open
 
 **Found by** a model that wrote none of the code, as a lead. The model that took it up repeated it.
 
@@ -13,3 +13,4 @@ inodes to lend. One folder also had five stamps by then.
 **Fix.** Not tried. Any reserve runs out. Going on in an earlier process's segment would end that, but recovery and the scrub rely on such a segment never growing.
 
 **Test.** `test_restarts_use_up_no_inodes.py` shows ten starts, and the recovery once inodes are freed.
+`test_commands_are_logged_after_every_start_on_disks_without_inodes` in `test_room_can_be_won_back.py` is expected to fail.

@@ -18,7 +18,7 @@ MS_RDONLY = 1
 
 
 class FuseView:
-    def __init__(self, folder, point, cleanup):
+    def __init__(self, folder, point, cleanup, flags=MS_RDONLY):
         self._paths = [None, folder]  # By inode number.
         point.mkdir()
         try:
@@ -26,7 +26,7 @@ class FuseView:
         except OSError:
             pytest.skip("FUSE cannot be used")
         options = f"fd={self._device},rootmode={stat.S_IFDIR:o},user_id=0,group_id=0".encode()
-        if ctypes.CDLL(None).mount(b"view", bytes(point), b"fuse", MS_RDONLY, options) != 0:
+        if ctypes.CDLL(None).mount(b"view", bytes(point), b"fuse", flags, options) != 0:
             pytest.skip("FUSE cannot be mounted")
         cleanup.callback(subprocess.run, ["umount", "--lazy", point], check=True)
         threading.Thread(target=self._serve, daemon=True).start()
@@ -34,14 +34,17 @@ class FuseView:
     def _serve(self):
         with contextlib.suppress(OSError):  # Once it is unmounted.
             while request := os.read(self._device, 1 << 20):
-                _, operation, number, inode = struct.unpack_from("<IIQQ", request)
-                try:
-                    error, body = 0, self._answer(operation, inode, request[REQUEST_HEADER_BYTES:])
-                except OSError as failure:
-                    error, body = failure.errno, b""
-                if operation not in (FORGET, BATCH_FORGET):
-                    os.write(self._device, struct.pack("<IiQ", 16 + len(body), -error, number) + body)
+                self._handle(request)
         os.close(self._device)
+
+    def _handle(self, request):
+        _, operation, number, inode = struct.unpack_from("<IIQQ", request)
+        try:
+            error, body = 0, self._answer(operation, inode, request[REQUEST_HEADER_BYTES:])
+        except OSError as failure:
+            error, body = failure.errno, b""
+        if operation not in (FORGET, BATCH_FORGET):
+            os.write(self._device, struct.pack("<IiQ", 16 + len(body), -error, number) + body)
 
     def _attributes(self, inode):
         real = self._paths[inode].stat()

@@ -1,0 +1,102 @@
+"""An archive's folders may be on file servers, and one that fails spoils nothing beside it."""
+
+import errno
+
+import h5py
+
+from harness import archives, blobs
+from harness.client import decision
+from harness.file_server import FileServer, HidingServer, read_first
+from harness.freeing import wait_until_freed
+from harness.histories import SMALL, save
+from harness.known_bugs import known_bug, open_bug
+from harness.processes import is_alive
+from harness.waiting import eventually
+from test_archivers import SHORT_VOLUMES
+
+
+def with_a_stopped_run(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    return cluster
+
+
+@open_bug(952, "a hanging FUSE folder keeps processes from ending")
+def test_a_reader_ends_beside_a_folder_that_hangs(running, cleanup):
+    cluster = with_a_stopped_run(running)
+    servers = [FileServer(cluster.root / name, cleanup) for name in "ab"]
+    archives.archive(cluster, archives.folders(cluster))
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to be freed")
+    with read_first(servers).hanging():
+        reader = cluster.spawn("get", "--run", 1, "--json", 3)
+        with known_bug():
+            eventually(lambda: reader.poll() is not None, "`get` to end", cluster.allow(10))
+    assert reader.returncode == 0
+
+
+@open_bug(952, "a hanging FUSE folder keeps processes from ending")
+def test_a_leader_that_has_looked_into_a_hanging_folder_can_end(configured, cleanup):
+    cluster = configured(settings=SHORT_VOLUMES, **SMALL)
+    servers = [FileServer(cluster.root / name, cleanup) for name in "ab"]
+    cluster.up()
+    cluster.start_run()
+    line = decision("archived key")
+    assert cluster.results(line) == ["saved"]
+    cluster.pluck("run", "roll")
+    wait_until_freed(cluster, line["key"])
+    (leader,) = cluster.pids(cluster.leader())
+    with read_first(servers).hanging():
+        cluster.submit(line, timeout=20)
+        cluster.spawn("down", "--force", "--timeout", 2)
+        with known_bug():
+            eventually(lambda: not is_alive(leader), "the leader to end", cluster.allow(12))
+
+
+@open_bug(955, "the index's scratch file is in the first folder")
+def test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index(running, cleanup):
+    spoiled = []
+
+    def spoil_one_chunk(path, data, offset):
+        is_deflated = data.startswith(b"\x78")
+        if "index.hdf5" in path.name and is_deflated and not spoiled:
+            spoiled.append(path)
+            return bytes(len(data))
+        return data
+
+    def assert_readable(name, item):
+        try:
+            if isinstance(item, h5py.Dataset):
+                item[...]
+        except OSError as error:
+            raise AssertionError(f"{name} cannot be read") from error
+
+    cluster = with_a_stopped_run(running)
+    FileServer(cluster.root / "a", cleanup, spoil_one_chunk)
+    pair = archives.folders(cluster)
+    if archives.archive(cluster, pair, expect=None).returncode != 0:
+        archives.archive(cluster, pair)
+    with h5py.File(archives.volumes(pair[1])[0] / "index.hdf5") as index, known_bug():
+        index.visititems(assert_readable)
+
+
+@open_bug(955, "the index's scratch file is in the first folder")
+def test_a_folder_that_writes_files_only_in_order_takes_a_volume(running, cleanup):
+    def in_order(path, data, offset):
+        if offset != path.stat().st_size:
+            raise OSError(errno.ESPIPE, "no seeks")
+        return data
+
+    cluster = with_a_stopped_run(running)
+    FileServer(cluster.root / "a", cleanup, in_order)
+    with known_bug():
+        archives.archive(cluster, archives.folders(cluster))
+
+
+@open_bug(956, "sound volumes fail on mounts that hide open files")
+def test_folders_that_hide_open_files_take_a_volume(running, cleanup):
+    cluster = with_a_stopped_run(running)
+    for name in "ab":
+        HidingServer(cluster.root / name, cleanup)
+    with known_bug():
+        archives.archive(cluster, archives.folders(cluster))

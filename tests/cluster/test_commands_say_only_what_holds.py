@@ -1,0 +1,87 @@
+"""What a command prints, and the status that it ends with, are true."""
+
+import contextlib
+import json
+import os
+import resource
+import subprocess
+
+from checker.detector import SECOND, Detector
+from harness import archives
+from harness.client import decision
+from harness.cluster import json_lines
+from harness.histories import SMALL, TWO, save
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import PATIENCE_S, eventually
+
+
+@open_bug(950, "`list` calls a record complete whose pack is known to be lost")
+def test_list_tells_of_a_loss_that_the_cluster_knows(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    archives.logged_packs(cluster)[1].destroy()
+    assert not cluster.verifies(1)
+    eventually(lambda: "data_lost" in cluster.status()["alarm_kinds"], "the alarm")
+    listed = cluster.pluck("list", "--json", expect=None)
+    with known_bug():
+        assert "lost" in listed.stderr or not all(record["complete"] for record in json_lines(listed))
+
+
+@open_bug(951, "a repeated `apply` says that an uncommitted file is in force")
+def test_apply_does_not_succeed_while_nothing_can_be_committed(running):
+    cluster = running(**SMALL)
+    cluster.pause(*TWO)
+    cluster.reconfigure(settings={"selection.min_charge": 40})
+    for _ in range(8):
+        command = cluster.spawn("apply")
+        with contextlib.suppress(subprocess.TimeoutExpired), known_bug():
+            assert command.wait(cluster.allow(1.5)) != 0
+        command.kill()
+
+
+def with_the_usual_stack_and_no_core():
+    resource.setrlimit(resource.RLIMIT_STACK, (8 << 20, 8 << 20))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+@open_bug(967, "a deeply nested manifest crashes `export`")
+def test_export_refuses_a_deeply_nested_manifest(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 1)
+    cluster.stop_run()
+    cluster.pluck("export", "--run", 1, "out")
+    manifest, depth = cluster.root / "out" / "run000001_manifest.json", 200_000
+    manifest.write_text(manifest.read_text().rstrip()[:-1] + ',"more":' + "[" * depth + "]" * depth + "}")
+    with known_bug():
+        cluster.pluck("export", "--run", 1, "out", expect=None, preexec_fn=with_the_usual_stack_and_no_core)
+
+
+@open_bug(981, "a key that is not UTF-8 reads back as another")
+def test_the_listed_decision_of_any_key_makes_no_second_record(running):
+    cluster = running(detector=Detector(modules=2, buffer_s=60))
+    cluster.note = lambda text: None  # The log of commands is UTF-8.
+    key = os.fsdecode(b"caf\xe9")
+    dumped = cluster.pluck("dump", "--before", 0.01, "--after", 0, "--key", key, expect=None)
+    if dumped.returncode != 0:
+        assert "UTF-8" in dumped.stdout + dumped.stderr
+        return
+    (listed,) = cluster.objects("list", "--decisions")
+    cluster.client([listed["decision"]]).transcript()
+    records = cluster.objects("list")
+    with known_bug():
+        assert len(records) == 1
+
+
+@open_bug(983, "`submit` exits with 0 though added lines were not sent")
+def test_submit_fails_if_an_editor_adds_a_line_to_its_file(running):
+    cluster = running(**SMALL)
+    first, added = (json.dumps(decision(key, 4 * SECOND)) + "\n" for key in ("first", "added"))
+    played, edited = cluster.root / "played.jsonl", cluster.root / "edited.jsonl"
+    played.write_text(first)
+    edited.write_text(first + added)
+    submit = cluster.spawn("submit", played, stdout=subprocess.PIPE)
+    submit.stdout.readline()
+    edited.rename(played)
+    assert b"added" not in submit.communicate(timeout=PATIENCE_S)[0]
+    with known_bug():
+        assert submit.returncode == 2

@@ -1,0 +1,83 @@
+"""A node does its job under any limit on files that it agrees to start with."""
+
+import resource
+import socket
+import time
+
+import pytest
+
+from checker.detector import Detector
+from harness import archives
+from harness.client import decision
+from harness.descriptors import NOFILE
+from harness.disks import stored_bytes
+from harness.histories import SMALL, STORAGE
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually
+from harness.web import Site
+from test_archivers import ARCHIVE
+
+MIB = 1 << 20
+OPEN_FILES = 64
+
+
+def under(kind, limit):
+    return {"preexec_fn": lambda: resource.setrlimit(kind, (limit, limit))}
+
+
+def with_few_descriptors(running, role):
+    cluster = running(**SMALL)
+    cluster.kill(*cluster.names(role))
+    for name in cluster.names(role):
+        cluster.spawn("node", name, **under(NOFILE, OPEN_FILES))
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def assert_all_answer(cluster):
+    time.sleep(0.5)  # For the node to take the connections.
+    (status,) = cluster.objects("status", expect=None)
+    assert status["leader"] and not status["not_answering"], status["not_answering"]
+
+
+@open_bug(963, "more clients than descriptors silence the leader")
+def test_status_answers_beside_more_clients_than_the_leader_has_descriptors(running):
+    cluster = with_few_descriptors(running, "trigger")
+    for _ in range(10):
+        for _ in range(OPEN_FILES // 3):
+            cluster.client().feed(decision(f"key {len(cluster.clients)}"))
+        with known_bug():
+            assert_all_answer(cluster)
+
+
+@open_bug(966, "idle web connections silence the monitor")
+def test_the_monitor_answers_beside_idle_web_connections(running, cleanup):
+    cluster = with_few_descriptors(running, "monitor")
+    address = Site(cluster).address
+    for _ in range(4):
+        for _ in range(OPEN_FILES):
+            cleanup.enter_context(socket.create_connection(address))
+        with known_bug():
+            assert_all_answer(cluster)
+
+
+@pytest.mark.heavy
+@open_bug(957, "the documented limit on a file's size stops the archive")
+def test_a_large_volume_is_archived_under_a_file_size_limit_that_up_accepts(configured):
+    detector = Detector(modules=2, channels=64, sample_period_ns=10_000, buffer_s=2)
+    settings = {**ARCHIVE, "detector.hold_s": 2}
+    cluster = configured(detector=detector, readouts=1, builders=1, settings=settings)
+    archives.folders(cluster)
+    up = cluster.pluck("up", "--detach", expect=None, **under(resource.RLIMIT_FSIZE, 260 * MIB))
+    if up.returncode != 0:
+        assert "ulimit -f" in up.stderr
+        return
+    cluster.start_run()
+    pulser = cluster.spawn("pulse", "--hz", 20, "--before", 0, "--after", "50ms")
+    folders = list(map(cluster.folder, STORAGE))
+    eventually(lambda: sum(map(stored_bytes, folders)) > 2 * 320 * MIB, "two copies of a large volume")
+    pulser.kill()
+    cluster.stop_run()
+    saved = cluster.status()["saved"]
+    with known_bug():
+        eventually(lambda: cluster.status()["archived"] == saved, "the archive", cluster.allow(15), every=0.5)

@@ -1,0 +1,77 @@
+"""Neither a copy of the cluster's folder nor another user of its host can get in its way."""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+
+from harness.cluster import BINARY
+from harness.histories import NOTES, SMALL, SMALL_DETECTOR, save, witness_files
+from harness.known_bugs import known_bug, open_bug
+from harness.layout import THREE_SERVERS
+from harness.users import NOBODY, as_user
+from harness.waiting import PATIENCE_S, eventually
+
+# It has another name and machine id, and nothing at the original's path.
+STOP_ON_ANOTHER_MACHINE = """
+hostname laptop
+echo 0123456789abcdef0123456789abcdef > id
+[ ! -f /etc/machine-id ] || mount --bind id /etc/machine-id
+mount -t tmpfs tmpfs "$1"
+"$0" run stop -c pluck.toml || true
+"""
+HOLD_A_READ_LOCK = """
+import contextlib, fcntl, os, sys
+with contextlib.suppress(PermissionError):
+    getattr(fcntl, sys.argv[1])(os.open(sys.argv[2], os.O_RDONLY), fcntl.LOCK_SH)
+print("tried", flush=True)
+sys.stdin.read()
+"""
+
+
+@open_bug(964, "a copy of the folder on another machine commands the original")
+def test_run_stop_in_a_copy_on_another_machine_leaves_the_run_going(running, tmp_path):
+    cluster = running(detector=SMALL_DETECTOR, hosts=THREE_SERVERS, isolated=True)
+    save(cluster, "key", 1)
+    in_flux = shutil.ignore_patterns("storage-?", "etcd-?", "logs")
+    with contextlib.suppress(shutil.Error):  # Sockets, and drafts that have gone meanwhile.
+        shutil.copytree(cluster.root, tmp_path, ignore=in_flux, dirs_exist_ok=True)
+    command = ["unshare", "--mount", "--uts", "sh", "-ec", STOP_ON_ANOTHER_MACHINE, BINARY, cluster.root]
+    subprocess.run(cluster.network.enter(None) + command, cwd=tmp_path, check=True, timeout=PATIENCE_S)
+    phase = cluster.status()["phase"]
+    with known_bug():
+        assert phase == "running"
+
+
+def up_with_the_usual_umask(configured):
+    cluster = configured(**SMALL)
+    cluster.pluck("up", "--detach", "--no-restart", umask=0o022)
+    return cluster
+
+
+def lock_as_another_user(cluster, cleanup, call, file):
+    command = [sys.executable, "-c", HOLD_A_READ_LOCK, call, file.relative_to(cluster.root)]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    holder = subprocess.Popen(command, cwd=cluster.root, **pipes, **as_user(cluster, NOBODY))
+    assert cleanup.enter_context(holder).stdout.readline() == b"tried\n"
+
+
+@open_bug(965, "another user's read locks stop the cluster")
+def test_another_user_cannot_freeze_a_hosts_note(configured, cleanup):
+    cluster = up_with_the_usual_umask(configured)
+    (note,) = eventually(lambda: witness_files(cluster, NOTES), "the note")
+    lock_as_another_user(cluster, cleanup, "flock", note.with_suffix(".note.lock"))
+    before = note.read_bytes()
+    cluster.start_run()
+    with known_bug():
+        eventually(lambda: note.read_bytes() != before, "a newer note", cluster.allow(5))
+
+
+@open_bug(965, "another user's read locks stop the cluster")
+def test_another_user_cannot_keep_a_node_from_starting(configured, cleanup):
+    cluster = up_with_the_usual_umask(configured)
+    restart = cluster.kill("builder-0")
+    lock_as_another_user(cluster, cleanup, "lockf", cluster.root / "state" / "locks" / "builder-0.lock")
+    restart()
+    with known_bug():
+        eventually(lambda: "builder-0" not in cluster.status()["not_answering"], "the node", cluster.allow(5))
