@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cstring>
-#include <fstream>
 
 namespace pluck {
 
@@ -16,17 +15,22 @@ namespace {
 
 /// Root may replace a file of the service's, which must still be able to use it. Others cannot give a file
 /// away, and leave it as their own.
-void hand_to_owner_of(const fs::path& file, const fs::path& draft) {
-  struct stat old{};
-  if (stat(file.c_str(), &old) != 0 || old.st_uid == geteuid()) {
-    return;
+void hand_to_owner_of(const fs::path& file, int draft) {
+  if (struct stat old{}; stat(file.c_str(), &old) == 0 && old.st_uid != geteuid()) {
+    std::ignore = fchown(draft, old.st_uid, old.st_gid);
+    fchmod(draft, old.st_mode & ACCESSPERMS);
   }
-  const int descriptor = open(draft.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
-  if (descriptor >= 0) {
-    std::ignore = fchown(descriptor, old.st_uid, old.st_gid);
-    fchmod(descriptor, old.st_mode & ACCESSPERMS);
-    close(descriptor);
+}
+
+bool write_all(int file, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(file, text.data(), text.size());
+    if (written < 0 && errno != EINTR) {
+      return false;
+    }
+    text.remove_prefix(std::max<ssize_t>(written, 0));
   }
+  return true;
 }
 
 }  // namespace
@@ -89,19 +93,19 @@ Result<> publish_draft(const fs::path& file) {
 }
 
 Result<> replace_file(const fs::path& file, std::string_view text, std::optional<fs::perms> permissions) {
-  // One that a killed process has left may be another user's.
-  if (access(draft_of(file).c_str(), W_OK) != 0) {
-    unlink(draft_of(file).c_str());
-  }
-  std::ofstream draft(draft_of(file));
-  hand_to_owner_of(file, draft_of(file));
-  if (draft && permissions && chmod(draft_of(file).c_str(), static_cast<mode_t>(*permissions)) != 0) {
-    draft.setstate(std::ios::failbit);
-  }
-  draft << text;
-  draft.close();
-  if (!draft) {
+  // What has the draft's name may be another user's, or a link to a file elsewhere. So only a new file will
+  // do.
+  unlink(draft_of(file).c_str());
+  const int draft = open(draft_of(file).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE);
+  if (draft < 0) {
     return failure("cannot write {}: {}", file.native(), std::strerror(errno));
+  }
+  hand_to_owner_of(file, draft);
+  const bool is_written =
+      (!permissions || fchmod(draft, static_cast<mode_t>(*permissions)) == 0) && write_all(draft, text);
+  const int cause = errno;
+  if (close(draft) != 0 || !is_written) {
+    return failure("cannot write {}: {}", file.native(), std::strerror(is_written ? errno : cause));
   }
   PLUCK_TRY(sync_path(draft_of(file)));
   PLUCK_TRY(publish_draft(file));

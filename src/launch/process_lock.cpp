@@ -50,11 +50,11 @@ int lock_as_only_reader(int descriptor) {
 Result<> hold_lock(const std::filesystem::path& file) {
   std::error_code ignored;
   std::filesystem::create_directories(file.parent_path(), ignored);
-  int descriptor = open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, DEFFILEMODE);
+  int descriptor = open(file.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, DEFFILEMODE);
   const bool is_read_only =
       descriptor < 0 && errno == EACCES && access(file.parent_path().c_str(), W_OK) == 0;
   if (is_read_only) {
-    descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    descriptor = open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
   }
   if (descriptor < 0) {
     return failure("cannot create {}: {}", file.native(), std::strerror(errno));
