@@ -42,6 +42,7 @@ class RunControl {
   /// Repeats in the next page what a reader that begins there needs: the configuration, and the latest run's
   /// start and exclusions.
   void restate();
+  DeadTimeLog& dead_time() { return dead_time_; }
 
   /// Call it once, after on_accepted() for all that is inherited. Ends the runs that a hole keeps from going
   /// on.

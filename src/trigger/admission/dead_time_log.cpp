@@ -135,8 +135,9 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
       update_spells(run, account, inhibits, now);
       log_skips(run, account, now, false);
     }
-    if (has_heard_enough(account, modules, now)) {
-      close(run, account, modules, now);
+    close_cuts(run, account, modules, now);
+    if (has_heard_enough(account.span.end, account.closes_by, modules, now)) {
+      close(run, account, account.span.end, modules, now);
       entry = accounts_.erase(entry);
     } else {
       ++entry;
@@ -215,12 +216,36 @@ void DeadTimeLog::log_skips(RunNumber run, Account& account, Instant now, bool i
   });
 }
 
-bool DeadTimeLog::has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const {
-  if (now < account.span.end) {
+bool DeadTimeLog::account_until(RunNumber run, DetectorTime cut) {
+  const auto found = accounts_.find(run);
+  if (found == accounts_.end() || found->second.instant_of(cut) <= found->second.final_until) {
+    return true;
+  }
+  const Instant now{clock_.now() - clock_.at(Instant{})};
+  found->second.cuts.try_emplace(found->second.instant_of(cut), now + longest_wait_);
+  return false;
+}
+
+void DeadTimeLog::close_cuts(RunNumber run, Account& account, const ModuleWatch& modules, Instant now) {
+  for (; !account.cuts.empty(); account.cuts.erase(account.cuts.begin())) {
+    // An earlier leader's cut may seem to lie ahead.
+    const auto [cut, closes_by] = *account.cuts.begin();
+    const Instant end = std::min(cut, closes_by - longest_wait_);
+    if (!has_heard_enough(end, closes_by, modules, now)) {
+      return;
+    }
+    close(run, account, end, modules, now);
+    account.final_until = cut;
+  }
+}
+
+bool DeadTimeLog::has_heard_enough(Instant end, Instant closes_by, const ModuleWatch& modules,
+                                   Instant now) const {
+  if (now < end) {
     return false;
   }
-  for (ModuleId module; module.value < modules_ && now < account.closes_by; ++module) {
-    if (modules.reports_of(module).awaited_from < account.span.end) {
+  for (ModuleId module; module.value < modules_ && now < closes_by; ++module) {
+    if (modules.reports_of(module).awaited_from < end) {
       return false;
     }
   }
@@ -228,12 +253,13 @@ bool DeadTimeLog::has_heard_enough(const Account& account, const ModuleWatch& mo
 }
 
 /// What a module has not reported by now counts as dead.
-void DeadTimeLog::close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now) {
+void DeadTimeLog::close(RunNumber run, Account& account, Instant end, const ModuleWatch& modules,
+                        Instant now) {
   log_skips(run, account, now, true);
   for (ModuleId module; module.value < modules_; ++module) {
     const ModuleWatch::Reports reports = modules.reports_of(module);
-    log_stretch(run, account, {DeadCause::readout, module}, {reports.nodes_until, account.span.end});
-    log_stretch(run, account, {DeadCause::link, module}, {reports.links_until, account.span.end});
+    log_stretch(run, account, {DeadCause::readout, module}, {reports.nodes_until, end});
+    log_stretch(run, account, {DeadCause::link, module}, {reports.links_until, end});
   }
 }
 

@@ -36,6 +36,8 @@ class DeadTimeLog {
   const std::optional<Range<Instant>>& outage() const { return outage_; }
   /// Whether all of the run's dead time has been appended to the log.
   bool is_final(RunNumber run) const { return !accounts_.contains(run); }
+  /// The same for the time before `cut`, where a volume ends. The first call asks for that to be seen to.
+  bool account_until(RunNumber run, DetectorTime cut);
 
   /// These inhibits, and no others, hold now. Call it every few milliseconds, after take_over().
   void update(const Inhibits& inhibits, ModuleWatch& modules, Instant now);
@@ -58,6 +60,8 @@ class DeadTimeLog {
     DetectorTime origin;                ///< Its run clock less the steady clock. The next run's may differ.
     std::map<Inhibit, Instant> spells;  ///< With their beginnings.
     std::map<ModuleId, Skips> skips;
+    std::map<Instant, Instant> cuts;  ///< That are not accounted for yet, each with its own `closes_by`.
+    Instant final_until = Instant::min();
 
     DetectorTime time_at(Instant instant) const { return origin + instant.time_since_epoch(); }
     Instant instant_of(DetectorTime time) const { return Instant{time - origin}; }
@@ -69,8 +73,9 @@ class DeadTimeLog {
   void log_withheld(RunNumber run, const Account& account);
   void note_withholding();
   void log_new_arrears(ModuleWatch& modules, Instant now);
-  bool has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const;
-  void close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now);
+  bool has_heard_enough(Instant end, Instant closes_by, const ModuleWatch& modules, Instant now) const;
+  void close_cuts(RunNumber run, Account& account, const ModuleWatch& modules, Instant now);
+  void close(RunNumber run, Account& account, Instant end, const ModuleWatch& modules, Instant now);
   void log_spell(RunNumber run, const Account& account, const Inhibit& inhibit, Instant began);
   void log_stretch(RunNumber run, const Account& account, const Inhibit& inhibit, Range<Instant> during);
 

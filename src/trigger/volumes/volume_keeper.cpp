@@ -71,8 +71,12 @@ void VolumeKeeper::cut_if_due() {
                              .room = room_for(*open),
                              .waiting = state.volumes.waiting.size()}) &&
              log_.can_commit()) {
-    cut_volume(log_.change_state(), log_.draft_page(), clock_.now());
+    const DetectorTime now = clock_.now();
+    cut_volume(log_.change_state(), log_.draft_page(), now);
     runs_.restate();
+    if (state.phase == RunPhase::paused) {
+      log_.append({state.run, now, PhaseChanged{state.phase}});
+    }
     page_bytes_at_cut_ = log_.sealed_bytes();
   }
 }
@@ -89,16 +93,33 @@ void VolumeKeeper::close_saved(std::optional<TriggerId> oldest_unsaved) {
   for (const LoggedVolume& volume : committed.volumes.waiting) {
     const RunNumber run = run_of(volume.id);
     if (volume.end || !volume.is_cut() || (volume.is_last && !has_stopped(committed, run)) ||
+        (!volume.is_last && !is_time_accounted_for(volume.id)) ||
         (oldest_unsaved && *oldest_unsaved < trigger_id(run, volume.triggers.end))) {
       continue;
     }
     close(volume.id);
   }
+  std::erase_if(accounted_by_, [&](const auto& each) {
+    const LoggedVolume* volume = find_volume(committed, each.first);
+    return volume == nullptr || volume->end;
+  });
   for (const LoggedVolume& volume : committed.volumes.dumps) {
     if (!volume.end && !has_open_dump(committed, volume.id)) {
       close(volume.id);
     }
   }
+}
+
+bool VolumeKeeper::is_time_accounted_for(VolumeId id) {
+  if (!accounted_by_.contains(id)) {
+    // If the next has been archived, its time was accounted for, and so all before it.
+    const LoggedVolume* next = find_volume(log_.state(), id + 1);
+    if (next != nullptr && !runs_.dead_time().account_until(run_of(id), next->opened_at)) {
+      return false;
+    }
+    accounted_by_.emplace(id, log_.after_commit());
+  }
+  return log_.has_reached(accounted_by_.at(id));
 }
 
 void VolumeKeeper::close(VolumeId id) {

@@ -38,6 +38,8 @@ class VolumeKeeper {
   void cut_if_due();
   uint64_t room_for(const LoggedVolume& open) const;
   void close_saved(std::optional<TriggerId> oldest_unsaved);
+  /// Whether the log has committed all dead time from before the volume's cut, which its index needs (D1).
+  bool is_time_accounted_for(VolumeId id);
   void close(VolumeId id);
   void free_if_safe();
 
@@ -49,6 +51,7 @@ class VolumeKeeper {
   uint64_t uncounted_bytes_ = 0;
   uint64_t page_bytes_at_cut_ = 0;  ///< LogWriter::sealed_bytes() when this leader last opened a volume.
   std::optional<Awaited> awaited_;
+  std::map<VolumeId, LogWriter::Mark> accounted_by_;  ///< Of volumes that are cut and not closed.
   Instant next_review_{};
 };
 
