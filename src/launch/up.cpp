@@ -34,6 +34,8 @@ namespace {
 
 /// Long enough for the supervisor to have tried a node several times.
 constexpr Duration failing_limit = 2s;
+/// A new cluster has no log that could settle whether the node is retired.
+constexpr Duration failing_limit_without_log = 10s;
 constexpr Duration copy_check_period = 500ms;
 constexpr size_t max_nodes_named = 5;
 
@@ -128,6 +130,14 @@ std::string last_error_of(const Config& config, const Node& node) {
   return error;
 }
 
+/// A storage node that fails may be retired, which only the log tells.
+Duration patience_with(const Node& node, const ClusterStatus& status) {
+  const bool is_needed =
+      node.role != Role::storage || log_state(status) != nullptr ||
+      (status.trigger && std::ranges::count(status.trigger->awaited, StorageId{node.index}) > 0);
+  return is_needed ? failing_limit : failing_limit_without_log;
+}
+
 std::string advice_on(const Node& node) {
   const bool is_awaited = node.role == Role::storage || node.role == Role::etcd;
   return is_awaited ? fmt::format(" If it is gone for good, run `pluck retire {}`.", node.name) : "";
@@ -189,7 +199,8 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
     }
     for (const Node* node : unready) {
       const std::string error = last_error_of(config, *node);
-      if (!error.empty() && now - failing_since.try_emplace(node->id, now).first->second > failing_limit) {
+      if (!error.empty() &&
+          now - failing_since.try_emplace(node->id, now).first->second > patience_with(*node, *status)) {
         return failure("{} cannot start: {}\n{}The other nodes are running; `pluck down` stops them.{}",
                        node->name, error, describe_size_limits(), advice_on(*node));
       }

@@ -1,6 +1,7 @@
 """A retired node is started for as long as it may have the only copies, and is in nobody's way after that."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -36,14 +37,21 @@ def is_started(cluster):
     return cluster.nodes()["storage-2"]["pid"] is not None
 
 
-def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup):
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup, is_slow):
     cluster, disk = with_removable_disk(configured, cleanup)
     disk.unmount()
     eventually(lambda: cluster.alarms_of("storage-2"), "the alarm")
     retire(cluster)
     cluster.down()
 
-    started = start(cluster)
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(start, cluster)
+        if is_slow:
+            resume = cluster.pause(*cluster.names("trigger"))
+            time.sleep(3)
+            resume()
+    started = starting.result()
     assert started.returncode == 0, started.stderr
     assert cluster.verifies(1)
 
@@ -150,8 +158,10 @@ def test_a_node_that_falls_silent_later_may_still_have_the_only_copies(configure
             pack.destroy()
     for disk in disks:
         disk.free()
-    time.sleep(GOSSIP_S + 4)  # For the others to finish their repairs, and the leader to judge several times.
-    assert cluster.status()["single_copy_blobs"] != 0
+    time.sleep(GOSSIP_S)
+    eventually(lambda: not cluster.status()["single_copy_blobs"], "the others' repairs")
+    time.sleep(4)  # For the leader to judge several times.
+    assert cluster.status()["single_copy_blobs"] is None
     cluster.down()
     cluster.up()
     assert cluster.verifies(1)
