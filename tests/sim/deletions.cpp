@@ -31,10 +31,14 @@ void DeletionChecker::for_each_unarchived(const std::function<void(TriggerId, co
 
 void DeletionChecker::on_commit() {
   log_.on_commit();
-  if (const FreedPacks& ordered = ledger_.state().volumes.freed; ordered != checked_) {
+  const FreedPacks& ordered = ledger_.state().volumes.freed;
+  if (ordered != checked_) {
     check_orders();
-    check_third_copy(ordered);
     checked_ = ordered;
+  }
+  if (!ledger_.state().deletions_need && ordered != vouched_) {
+    check_third_copy(ordered);
+    vouched_ = ordered;
   }
 }
 
@@ -51,22 +55,26 @@ void DeletionChecker::check_orders() {
 }
 
 void DeletionChecker::check_third_copy(const FreedPacks& ordered) {
-  RangeSet<VolumeId> fresh = ordered.volumes - checked_.volumes;
+  RangeSet<VolumeId> fresh = ordered.volumes - vouched_.volumes;
   for (const auto [first, end] : (ledger_.state().released - ledger_.state().archived).ranges) {
     fresh.remove({volume_id(first, 0), volume_id(end, 0)});
   }
   const auto vouches = [&](const LoggedPage& page) {
     return (fresh - page.header.state.volumes.archived).empty() && is_on_three_nodes(copies_, page);
   };
-  findings_.require(fresh.empty() || ledger_.state().deletions_need ||
-                        std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
+  findings_.require(fresh.empty() || std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
                     "archive", "a volume is freed, and no page on three nodes calls it archived");
 }
 
 LogPlace DeletionChecker::newest_page_on(StorageId node) const {
   LogPlace newest;
   for (const auto& [file, contents] : cluster_.disk(node).files) {
-    for (const BlobId& page : file.starts_with("pages") ? blobs_in(file, contents) : std::set<BlobId>()) {
+    if (!file.starts_with("pages")) {
+      continue;
+    }
+    SimDisk::Contents synced = contents;
+    synced.bytes.resize(std::min<size_t>(contents.synced, contents.bytes.size()));
+    for (const BlobId& page : blobs_in(file, synced)) {
       newest = std::max(newest, {copies_.label_of(page).epoch, copies_.label_of(page).page});
     }
   }
@@ -99,7 +107,6 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
   for (const BlobId& blob : ledger_.state().deletions_need ? blobs : std::set<BlobId>()) {
     if (copies_.must_keep(node, blob)) {
       check_word_is_safe(node, blob);
-      break;  // The file's others have gone the same way.
     }
   }
   if (file.starts_with("pages")) {

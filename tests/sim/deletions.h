@@ -34,6 +34,7 @@ class DeletionChecker {
   const Ledger& ledger_;
   Findings& findings_;
   FreedPacks checked_;
+  FreedPacks vouched_;  ///< The last orders that waited for no page.
   FreedLogChecker log_{config_, cluster_, copies_, ledger_, findings_};
 };
 

@@ -26,6 +26,10 @@ void FreedLogChecker::on_commit() {
     }
     check_kept(pages.subspan(freed));
   }
+  vouched_ = std::min(vouched_, freed);
+  if (!ledger_.state().deletions_need && std::exchange(vouched_, freed) < freed) {
+    check_third_copy(pages.subspan(freed));
+  }
 }
 
 void FreedLogChecker::check_freed(const LoggedPage& page) {
@@ -64,11 +68,15 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
                         state.archived_runs_page >= state.first_page ||
                         copies_.hosts_with(ledger_.pages().at(state.archived_runs_page.value - 1).ref) == 0,
                     "freed log", "no page is left with the archived runs");
+}
+
+void FreedLogChecker::check_third_copy(std::span<const LoggedPage> kept) {
+  const LogState& state = ledger_.state();
   const auto vouches = [&](const LoggedPage& page) {
     return page.header.state.archived_pages.contains(state.first_page - 1) &&
            is_on_three_nodes(copies_, page);
   };
-  findings_.require(state.deletions_need || std::ranges::any_of(kept, vouches), "freed log",
+  findings_.require(std::ranges::any_of(kept, vouches), "freed log",
                     "no page on three nodes calls it archived");
 }
 

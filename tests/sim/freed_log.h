@@ -22,6 +22,7 @@ class FreedLogChecker {
  private:
   void check_freed(const LoggedPage& page);
   void check_kept(std::span<const LoggedPage> kept);
+  void check_third_copy(std::span<const LoggedPage> kept);
 
   const Config& config_;
   Cluster& cluster_;
@@ -29,6 +30,7 @@ class FreedLogChecker {
   const Ledger& ledger_;
   Findings& findings_;
   size_t checked_ = 0;  ///< How many pages.
+  size_t vouched_ = 0;  ///< The same, when their deletion last waited for no page.
 };
 
 }  // namespace pluck::sim

@@ -289,8 +289,16 @@ TEST_P(LongHistories, NoWitnessIsTooOldToBeExplained) {
   }
   put(0, backups.front().folders[0]);
   cluster.notes[builder.host] = old_note;
-  ASSERT_TRUE(start());
-  EXPECT_GT(live.head().state.lineage.eras.size(), max_eras);
+  std::map<BlobId, Bytes> sent;
+  cluster.network.tap = [&](NodeId /*from*/, NodeId /*to*/, std::vector<Message>& messages) {
+    dispatch<PutBlob>(messages[0], [&](const PutBlob& blob) { sent[blob.id] = messages[0].payload; });
+  };
+  const bool has_started = start();
+  const Head head = live.head();
+  cluster.network.tap = nullptr;
+  ASSERT_TRUE(has_started);
+  EXPECT_GT(head.state.lineage.eras.size(), max_eras);
+  EXPECT_EQ(parse_page(head.page, sent.at(head.page.id)).value().header.state.lineage.eras.size(), max_eras);
 
   // A leader that has only taken over has them from the notes.
   for (const Node& node : config.nodes_of(Role::trigger)) {
