@@ -1,6 +1,6 @@
 # A running cluster's folder is moved to another filesystem
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, reading the fix of [390](390-a-folder-that-moves-under-running-nodes.md).
 

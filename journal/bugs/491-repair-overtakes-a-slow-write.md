@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A node puts off any offer from repair of a blob that it is writing, whoever sent that.
 
 **Test.** `SingleCopyBlobs.ThoseThatASlowDiskIsStillWritingAreNotWrittenAgain`. The cluster test is unchanged.
+
+It was later run 150 times on a very busy machine, and never failed. 148 runs stored under 6.6 MB, and two 9.6 and 10.0 MB. In those the stalled builder did its first job twice, which the limit allows for.

@@ -8,3 +8,5 @@ Status: fixed
 No answer is wrong.
 
 **Fix.** The errors end once both attempts have their numbers or a final answer, which must take no longer than before. Both must then get a final answer, with one trigger.
+
+The first form of the scenario runs too, as `ASoughtRetryAndItsFirstAttemptEndWhileReadsFail`. On 1347242f both passed 240 seeds each, so the failure could not be shown again. Nothing was changed for it, and it may have become rarer and not gone.

@@ -8,6 +8,7 @@ import pytest
 from checker.records import gaps
 from harness import blobs
 from harness.archives import archive, folders
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_holes import cold_start_without
@@ -67,3 +68,13 @@ def test_a_lost_earlier_manifest_costs_its_own_packs_and_a_missing_volume_is_nam
     for volume in cluster.root.glob("[ab]/run-000001/dump-*"):
         shutil.rmtree(volume)
     assert json.loads(archive(cluster, pair, "--json", expect=None).stdout)["absent_dumps"] == [[1, 1]]
+
+
+@open_bug(903, "a lost manifest takes sound packs with it")
+def test_a_lost_head_and_twin_cost_no_earlier_samples(running):
+    cluster = running(**PATIENT)
+    _, manifests = saved_dump(cluster)
+    cold_start_without(cluster, *manifests[-2:])
+    (record,) = cluster.objects("get", 1, "--with-damaged", expect=None)
+    with known_bug():
+        assert all(fragment["spans"] for fragment in record["fragments"])
