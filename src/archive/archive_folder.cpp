@@ -1,6 +1,7 @@
 #include "archive/archive_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "archive/plain_file.h"
@@ -31,15 +32,19 @@ auto load(const fs::path& path, Parse parse) -> decltype(parse("")) {
   });
 }
 
+std::string run_in_name(RunNumber run) {
+  return "-" + run_path({}, run).native();
+}
+
 }  // namespace
 
 std::string mark_text(uint64_t id) {
-  return sealed_text({{"id", hex_text(id)}});
+  return sealed_text(first_archive_format, {{"id", hex_text(id)}});
 }
 
 Result<uint64_t> parse_mark(std::string_view text) {
   uint64_t id = 0;
-  PLUCK_TRY(read_sealed(text, [&](const nlohmann::ordered_json& mark) {
+  PLUCK_TRY(read_sealed(text, first_archive_format, [&](const nlohmann::ordered_json& mark) {
     id = from_hex_text(mark.at("id"));
     return Result<>();
   }));
@@ -54,23 +59,33 @@ fs::path run_path(const fs::path& archive, RunNumber run) {
   return archive / fmt::format("run-{:06}", run);
 }
 
-fs::path volume_path(const fs::path& archive, const VolumeName& name) {
+fs::path volume_path(const fs::path& archive, const VolumeName& name, uint32_t format) {
   const bool has_dumps = is_dump_volume(name.number);
   return run_path(archive, name.run) /
-         fmt::format("{}-{:06}-{:016x}-{:016x}{}", has_dumps ? "dump" : "volume",
-                     name.number - (has_dumps ? before_dump_volumes : 0), name.cluster, name.era,
+         fmt::format("{}-{:06}{}-{:016x}-{:016x}{}", has_dumps ? "dump" : "volume",
+                     name.number - (has_dumps ? before_dump_volumes : 0),
+                     format == first_archive_format ? "" : run_in_name(name.run), name.cluster, name.era,
                      name.supplement == 0 ? "" : fmt::format("-supplement-{}", name.supplement));
 }
 
+fs::path find_volume(const fs::path& archive, const VolumeName& name) {
+  const fs::path now = volume_path(archive, name);
+  const fs::path earlier = volume_path(archive, name, first_archive_format);
+  return is_absent(now / manifest_file_name) && !is_absent(earlier) ? earlier : now;
+}
+
 std::optional<VolumeName> parse_volume_name(RunNumber run, std::string_view name) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(name), '-');
+  const std::vector<std::string> parts =
+      absl::StrSplit(absl::StrReplaceAll(std::string(name), {{run_in_name(run), ""}}), '-');
   VolumeName parsed{.run = run};
   const bool has_numbers = parts.size() >= 4 && absl::SimpleAtoi(parts[1], &parsed.number) &&
                            absl::SimpleHexAtoi(parts[2], &parsed.cluster.value) &&
                            absl::SimpleHexAtoi(parts[3], &parsed.era.value) &&
                            (parts.size() == 4 || absl::SimpleAtoi(parts.back(), &parsed.supplement));
   parsed.number += parts[0] == "dump" ? before_dump_volumes : 0;
-  return has_numbers && volume_path({}, parsed).filename() == name ? std::optional(parsed) : std::nullopt;
+  const auto is_of = [&](uint32_t format) { return volume_path({}, parsed, format).filename() == name; };
+  return has_numbers && (is_of(volume_format) || is_of(first_archive_format)) ? std::optional(parsed)
+                                                                              : std::nullopt;
 }
 
 Result<std::vector<RunNumber>> archived_runs(const fs::path& archive) {
@@ -89,7 +104,7 @@ Result<std::vector<RunNumber>> archived_runs(const fs::path& archive) {
 
 Result<std::vector<VolumeName>> volumes_of(const fs::path& archive, RunNumber run) {
   std::vector<VolumeName> volumes;
-  if (std::error_code error; !fs::exists(run_path(archive, run), error) && !error) {
+  if (is_absent(run_path(archive, run))) {
     return volumes;
   }
   const Result<std::vector<std::string>> names = names_in(run_path(archive, run));
@@ -100,11 +115,12 @@ Result<std::vector<VolumeName>> volumes_of(const fs::path& archive, RunNumber ru
     }
   }
   std::ranges::sort(volumes);
+  volumes.erase(std::ranges::unique(volumes).begin(), volumes.end());
   return volumes;
 }
 
 Result<VolumeManifest> load_volume_manifest(const fs::path& archive, const VolumeName& name) {
-  return load(volume_path(archive, name) / manifest_file_name, [&](std::string_view text) {
+  return load(find_volume(archive, name) / manifest_file_name, [&](std::string_view text) {
     Result<VolumeManifest> manifest = parse_volume_manifest(text);
     return manifest && manifest->name != name ? loss("belongs to another volume") : std::move(manifest);
   });
@@ -112,6 +128,11 @@ Result<VolumeManifest> load_volume_manifest(const fs::path& archive, const Volum
 
 Result<VolumeManifest> load_manifest_in(const fs::path& volume) {
   return load(volume / manifest_file_name, parse_volume_manifest);
+}
+
+bool is_absent(const fs::path& path) {
+  std::error_code error;
+  return !fs::exists(path, error) && !error;
 }
 
 Result<std::vector<std::string>> names_in(const fs::path& folder) {

@@ -20,8 +20,11 @@ Result<uint64_t> parse_mark(std::string_view text);
 Result<uint64_t> read_mark(const std::filesystem::path& archive);
 
 std::filesystem::path run_path(const std::filesystem::path& archive, RunNumber run);
-std::filesystem::path volume_path(const std::filesystem::path& archive, const VolumeName& name);
-/// From the name of a volume's own folder.
+std::filesystem::path volume_path(const std::filesystem::path& archive, const VolumeName& name,
+                                  uint32_t format = volume_format);
+/// Where the volume is, under the name of whichever format, or else where a new one would be.
+std::filesystem::path find_volume(const std::filesystem::path& archive, const VolumeName& name);
+/// From the name of a volume's own folder, in any format.
 std::optional<VolumeName> parse_volume_name(RunNumber run, std::string_view name);
 
 /// Those that have a folder, ascending.
@@ -33,6 +36,8 @@ Result<VolumeManifest> load_volume_manifest(const std::filesystem::path& archive
 /// The same for whichever volume that folder is.
 Result<VolumeManifest> load_manifest_in(const std::filesystem::path& volume);
 
+/// Not if that cannot be told.
+bool is_absent(const std::filesystem::path& path);
 /// The names in a folder, ascending.
 Result<std::vector<std::string>> names_in(const std::filesystem::path& folder);
 

@@ -107,7 +107,7 @@ VolumeFile describe_blobs(std::string name, std::span<const BlobEntry> entries) 
 }
 
 Bytes blob_file_header() {
-  return bytes_of(Edge{header_magic, archive_format});
+  return bytes_of(Edge{header_magic, first_archive_format});
 }
 
 Bytes encode_blob_entry(const BlobEntry& entry) {

@@ -19,14 +19,15 @@ std::string seal_of(const Json& object) {
 
 }  // namespace
 
-std::string sealed_text(const Json& members) {
-  Json object{{"format_version", archive_format}};
+std::string sealed_text(uint32_t format, const Json& members) {
+  Json object{{"format_version", format}};
   object.update(members);
   object["crc64"] = seal_of(object);
   return object.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-Result<> read_sealed(std::string_view text, absl::FunctionRef<Result<>(const Json&)> read) {
+Result<> read_sealed(std::string_view text, uint32_t newest_format,
+                     absl::FunctionRef<Result<>(const Json&)> read) {
   try {
     Json object = Json::parse(text, [](int level, Json::parse_event_t /*event*/, Json& /*value*/) {
       return level < most_levels ? true : throw std::invalid_argument("it is nested too deeply");
@@ -36,9 +37,10 @@ Result<> read_sealed(std::string_view text, absl::FunctionRef<Result<>(const Jso
     if (seal != seal_of(object)) {
       return loss("is damaged: it does not match its checksum");
     }
-    if (object.at("format_version") != archive_format) {
-      return failure("has format {}, and this version reads format {}",
-                     json_text(object.at("format_version")), archive_format);
+    if (const Json& format = object.at("format_version");
+        !format.is_number_unsigned() || format < first_archive_format || format > newest_format) {
+      return failure("has format {}, and this version reads up to format {}", json_text(format),
+                     newest_format);
     }
     return read(object);
   } catch (const Json::exception& error) {

@@ -12,7 +12,10 @@
 namespace pluck {
 
 /// Of marks, manifests and files of blobs alike.
-inline constexpr uint32_t archive_format = 1;
+/// Marks and files of blobs still have it.
+inline constexpr uint32_t first_archive_format = 1;
+/// That of new manifests. From 2 on, a volume's name has its run.
+inline constexpr uint32_t volume_format = 2;
 
 inline constexpr std::string_view index_file_name = "index.hdf5";
 

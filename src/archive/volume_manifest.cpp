@@ -137,6 +137,7 @@ Result<> read_manifest(const Json& json, VolumeManifest& manifest) {
   manifest.name = {ClusterId{from_hex_text(json.at("cluster"))},
                    RunNumber{number_from<uint32_t>(json.at("run"))}, number_from<uint32_t>(json.at("volume")),
                    EraId{from_hex_text(json.at("era"))}, number_from<uint32_t>(json.at("supplement"))};
+  manifest.format = json.at("format_version");
   manifest.pages = range_from<PageNumber>(json.at("pages"));
   manifest.triggers = range_from<uint64_t>(json.at("triggers"));
   manifest.records = number_from(json.at("records"));
@@ -209,12 +210,13 @@ std::string volume_manifest_text(const VolumeManifest& manifest) {
       json["dumps"].push_back(dump);
     }
   }
-  return sealed_text(json);
+  return sealed_text(manifest.format, json);
 }
 
 Result<VolumeManifest> parse_volume_manifest(std::string_view text) {
   VolumeManifest manifest;
-  PLUCK_TRY(read_sealed(text, [&](const Json& json) { return read_manifest(json, manifest); }));
+  PLUCK_TRY(
+      read_sealed(text, volume_format, [&](const Json& json) { return read_manifest(json, manifest); }));
   return manifest;
 }
 

@@ -45,6 +45,7 @@ struct VolumeManifest {
   /// The dumps among `triggers`. A volume of dumps has only their records, and any other volume all but
   /// those.
   RangeSet<uint64_t> dumps;
+  uint32_t format = volume_format;
 
   bool has_samples() const { return !run.released; }
   bool is_last() const { return !run.open; }

@@ -29,14 +29,14 @@ std::optional<VolumeAttempt> attempt_named(RunNumber run, const std::string& fol
 bool is_abandoned(const fs::path& archive, const VolumeAttempt& other, const VolumeAttempt& own) {
   std::error_code ignored;
   return (other.name == own.name && other.number < own.number) ||
-         fs::exists(volume_path(archive, other.name) / manifest_file_name, ignored);
+         fs::exists(find_volume(archive, other.name) / manifest_file_name, ignored);
 }
 
 }  // namespace
 
 Folders attempt_folders(const Folders& archives, const VolumeAttempt& attempt) {
   if (attempt.number == 0) {
-    return {volume_path(archives[0], attempt.name), volume_path(archives[1], attempt.name)};
+    return {find_volume(archives[0], attempt.name), find_volume(archives[1], attempt.name)};
   }
   return {attempt_path(archives[0], attempt), attempt_path(archives[1], attempt)};
 }

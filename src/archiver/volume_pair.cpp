@@ -19,10 +19,15 @@ namespace fs = std::filesystem;
 
 constexpr std::array<size_t, 2> both{0, 1};
 
-/// Not if that cannot be told.
-bool is_absent(const fs::path& path) {
-  std::error_code error;
-  return !fs::exists(path, error) && !error;
+/// A copy that is missing gets the name of the other.
+Folders find_both(const Folders& archives, const VolumeName& name) {
+  Folders found{find_volume(archives[0], name), find_volume(archives[1], name)};
+  for (const size_t copy : both) {
+    if (is_absent(found.at(copy))) {
+      found.at(copy).replace_filename(found.at(1 - copy).filename());
+    }
+  }
+  return found;
 }
 
 Result<std::vector<std::string>> names_unless_absent(const fs::path& folder) {
@@ -40,8 +45,20 @@ bool lacks_nothing(const VolumeManifest& manifest) {
   return manifest.losses.empty() && manifest.has_samples();
 }
 
+bool has_blobs(const std::string& file) {
+  return kind_of_file(file).value_or(VolumeFileKind::index) != VolumeFileKind::index;
+}
+
 std::vector<std::string> names_if_any(const fs::path& folder) {
   return names_in(folder).value_or(std::vector<std::string>());
+}
+
+/// Whether the folder has files of blobs, and the manifest lists none of them. Their names are random.
+bool has_only_other_blobs(std::span<const std::string> names, const VolumeManifest& manifest) {
+  auto blobs = names | std::views::filter(has_blobs);
+  return !blobs.empty() && std::ranges::none_of(blobs, [&](const std::string& name) {
+    return std::ranges::count(manifest.files, name, &VolumeFile::name) > 0;
+  });
 }
 
 void discard(const fs::path& file) {
@@ -91,9 +108,9 @@ Result<FileState> see_file(const fs::path& folder, const VolumeFile& file) {
 }
 
 VolumePair::VolumePair(const Folders& archives, const VolumeName& name)
-    : archives_(archives),
+    : whole_(find_both(archives, name)),
       name_(name),
-      folders_{volume_path(archives[0], name), volume_path(archives[1], name)},
+      folders_(whole_),
       copies_{{{folders_[0]}, {folders_[1]}}} {}
 
 bool VolumePair::is_drafted(size_t copy) const {
@@ -113,14 +130,11 @@ Result<> VolumePair::make_folders() const {
 Result<bool> VolumePair::load_manifests() {
   std::optional<Error> unreadable;
   for (const size_t copy : both) {
-    // What killed attempts have left may be all that fills the disk. One that lives fails, and loses nothing.
-    for (const std::string& name : names_if_any(folders_.at(copy))) {
-      if (is_draft(name)) {
-        discard(folders_.at(copy) / name);
-      }
+    Result<VolumeManifest> manifest = load_manifest_in(folders_.at(copy));
+    if (manifest && manifest->name != name_) {
+      return failure("{} has another volume, which belongs in {}; move it away", folders_.at(copy).native(),
+                     volume_path({}, manifest->name, manifest->format).native());
     }
-    Result<VolumeManifest> manifest = is_drafted(copy) ? load_manifest_in(folders_.at(copy))
-                                                       : load_volume_manifest(archives_.at(copy), name_);
     if (manifest) {
       manifests_.at(copy) = std::move(*manifest);
     } else if (!is_lost(manifest)) {
@@ -142,7 +156,37 @@ Result<bool> VolumePair::load_manifests() {
       unreadable && !(other && lacks_nothing(*other))) {
     return tl::unexpected(*unreadable);
   }
+  for (const size_t copy : both) {
+    PLUCK_TRY(check_may_replace_manifest(copy));
+    // What killed attempts have left may be all that fills the disk. One that lives fails, and loses nothing.
+    for (const std::string& name : names_if_any(folders_.at(copy))) {
+      if (is_draft(name)) {
+        discard(folders_.at(copy) / name);
+      }
+    }
+  }
   return was_whole_ = manifests_[0].has_value();
+}
+
+/// A damaged manifest does not say whose the folder is, so the files must.
+Result<> VolumePair::check_may_replace_manifest(size_t copy) const {
+  const std::optional<Error>& damage = manifest_damage_.at(copy);
+  if (!damage || !manifests_.at(copy)) {
+    return {};
+  }
+  const Result<std::vector<std::string>> names = names_in(folders_.at(copy));
+  PLUCK_TRY(names);
+  if (has_only_other_blobs(*names, manifest(copy))) {
+    return failure("{}, and the files beside it may be another volume's; move {} away", damage->message,
+                   folders_.at(copy).native());
+  }
+  return {};
+}
+
+void VolumePair::set_manifest(VolumeManifest manifest) {
+  manifest.format =
+      whole_[0].filename() == volume_path({}, name_).filename() ? volume_format : first_archive_format;
+  manifests_ = {manifest, manifest};
 }
 
 Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) const {
@@ -152,8 +196,7 @@ Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) con
     const Result<std::vector<std::string>> names = names_unless_absent(folder);
     PLUCK_TRY(names);
     for (const std::string& name : *names) {
-      if (kind_of_file(name).value_or(VolumeFileKind::index) == VolumeFileKind::index ||
-          taken.contains(name)) {
+      if (!has_blobs(name) || taken.contains(name)) {
         continue;
       }
       const Result<SoundFile> sound = inspect_volume_file(folder / name);
@@ -344,7 +387,7 @@ Result<> VolumePair::publish() {
     if (!is_drafted(copy)) {
       continue;
     }
-    const fs::path whole = volume_path(archives_.at(copy), name_);
+    const fs::path& whole = whole_.at(copy);
     std::error_code error;
     fs::rename(folders_.at(copy), whole, error);
     if (error) {

@@ -34,12 +34,12 @@ class VolumePair {
   Result<> make_folders() const;
 
   /// Says whether either folder has a sound manifest. A folder without one gets the other's. Two that were
-  /// written apart are both right, and each folder keeps its own.
+  /// written apart are both right, and each folder keeps its own. It fails if a folder has another volume.
   Result<bool> load_manifests();
   /// Or else the manifest is made anew, from the files that earlier attempts have closed and more. This gives
   /// those of which either folder has a sound copy.
   Result<std::vector<VolumeFile>> take_over_files(HeldBlobs& held) const;
-  void set_manifest(const VolumeManifest& manifest) { manifests_ = {manifest, manifest}; }
+  void set_manifest(VolumeManifest manifest);
   const VolumeManifest& manifest(size_t copy = 0) const { return manifests_.at(copy).value(); }
 
   /// Has a volume that has not begun built in these folders. publish() gives them their real names.
@@ -68,13 +68,14 @@ class VolumePair {
 
  private:
   bool is_drafted(size_t copy) const;
+  Result<> check_may_replace_manifest(size_t copy) const;
   std::array<Result<>, 2> check_both(HeldBlobs& held, const Observer& observer);
   Result<> check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes);
   Result<> check_file(size_t copy, const VolumeFile& file, BlobSet& held);
   Result<> publish_manifest(size_t copy);
   void remove_leftovers(size_t copy) const;
 
-  Folders archives_;
+  Folders whole_;  ///< Where the copies are once they have their names.
   VolumeName name_;
   Folders folders_;
   std::array<std::optional<VolumeManifest>, 2> manifests_;

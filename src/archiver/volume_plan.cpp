@@ -1,7 +1,6 @@
 #include "archiver/volume_plan.h"
 
 #include "archive/archive_folder.h"
-#include "client/run_dumps.h"
 
 namespace pluck {
 namespace {
@@ -162,34 +161,11 @@ Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedV
   return VolumePlan{std::move(*manifest), position.place.page, volume.triggers};
 }
 
-Result<std::vector<VolumePlan>> plan_dump_volumes(Client& client, const RunInfo& run) {
-  const Result<std::vector<Record>> dumps = find_saved_dumps(client, run);
-  PLUCK_TRY(dumps);
-  std::map<uint32_t, LoggedVolume> volumes;
-  for (const Record& record : *dumps) {
-    const PageNumber page = record.dump->saved_in;
-    const LoggedVolume alone{.id = volume_id(run.number, record.dump->volume),
-                             .first_page = page,
-                             .triggers = {record.number(), record.number()},
-                             .end = VolumeEnd{.position = run.lineage.position({.page = page})}};
-    LoggedVolume& volume = volumes.try_emplace(record.dump->volume, alone).first->second;
-    PageNumber& last_page = volume.end.value().position.place.page;
-    volume.first_page = std::min(volume.first_page, page);
-    last_page = std::max(last_page, page);
-    volume.triggers.end = record.number() + 1;
-  }
-  std::vector<VolumePlan> plans;
-  for (const auto& [number, volume] : volumes) {
-    PLUCK_TRY(
-        plan_volume(client, run, volume).map([&](VolumePlan plan) { plans.push_back(std::move(plan)); }));
-  }
-  return plans;
-}
-
 Result<std::map<uint32_t, VolumePlan>> plan_archived_volumes(const Folders& folders, RunNumber run,
                                                              const Lineage& lineage,
                                                              std::optional<uint32_t> only) {
   std::map<uint32_t, VolumePlan> plans;
+  std::map<uint32_t, Error> unreadable;
   for (const std::filesystem::path& folder : folders) {
     const Result<std::vector<VolumeName>> names = volumes_of(folder, run);
     PLUCK_TRY(names);
@@ -201,10 +177,16 @@ Result<std::map<uint32_t, VolumePlan>> plan_archived_volumes(const Folders& fold
       if (is_lost(manifest)) {
         continue;
       }
-      PLUCK_TRY(manifest);
-      if (lineage.includes(manifest->run.position())) {
+      if (!manifest) {
+        unreadable.emplace(name.number, manifest.error());
+      } else if (lineage.includes(manifest->run.position())) {
         plans.emplace(name.number, plan_from(std::move(*manifest)));
       }
+    }
+  }
+  for (const auto& [number, error] : unreadable) {
+    if (!plans.contains(number)) {
+      return tl::unexpected(error);
     }
   }
   return plans;

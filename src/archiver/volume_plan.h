@@ -19,11 +19,9 @@ struct VolumePlan {
 Result<VolumePlan> plan_volume(Client& client, const RunWatch& watch);
 /// One that the log has closed.
 Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedVolume& volume);
-/// Those of the dumps of a run that was never cut.
-Result<std::vector<VolumePlan>> plan_dump_volumes(Client& client, const RunInfo& run);
 
 /// The volumes of this history's run of which either folder has a sound manifest, by number. With `only`, it
-/// looks for no other.
+/// looks for no other. It fails if a manifest cannot be read, unless the other folder has that volume's.
 Result<std::map<uint32_t, VolumePlan>> plan_archived_volumes(const Folders& folders, RunNumber run,
                                                              const Lineage& lineage,
                                                              std::optional<uint32_t> only = {});

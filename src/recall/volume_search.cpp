@@ -19,8 +19,7 @@ constexpr Duration look_every = 20ms;
 constexpr Duration patience_with_spare = 3s;
 
 bool lacks_manifest(const fs::path& volume) {
-  std::error_code error;
-  return !fs::exists(volume / manifest_file_name, error) && !error;
+  return is_absent(volume / manifest_file_name);
 }
 
 /// The volumes that one era closed.
@@ -125,7 +124,7 @@ FolderSearch search_folder(const fs::path& folder, RunNumber run, SearchDepth de
       if (told.contains({name.cluster, name.era, is_dump_volume(name.number)})) {
         continue;
       }
-      const fs::path path = volume_path(folder, name);
+      const fs::path path = find_volume(folder, name);
       FoundVolume& volume = volumes.emplace_back(folder, path, name, load_volume_manifest(folder, name));
       volume.is_unfinished = !volume.manifest && lacks_manifest(path);
       if (depth == SearchDepth::newest && volume.manifest && name.supplement == 0) {

@@ -84,7 +84,7 @@ std::vector<FoundVolume> VolumeShelf::load(const Volume& volume) {
   std::ranges::copy_if(place_->loose, std::back_inserter(found),
                        [&](const FoundVolume& each) { return each.name.number == volume.number(); });
   for (const VolumeName& name : found.empty() ? volume.names : std::span<const VolumeName>()) {
-    found.emplace_back(folder_, volume_path(folder_, name), name, load_volume_manifest(folder_, name));
+    found.emplace_back(folder_, find_volume(folder_, name), name, load_volume_manifest(folder_, name));
     if (const Result<VolumeManifest>& manifest = found.back().manifest; !manifest && !is_lost(manifest)) {
       trouble_ = manifest.error();
     }

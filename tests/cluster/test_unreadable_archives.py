@@ -85,6 +85,17 @@ def test_a_file_with_a_bad_block_is_mended_from_the_other_folder(freed):
     assert contents(a) == whole
 
 
+def test_a_manifest_with_a_bad_block_is_mended_from_the_other_folder(freed):
+    cluster, (a, b) = freed
+    whole = contents(a)
+    done = archive(cluster, (a, b), env=faults(unreadable=f"{cluster.root}/*/manifest.json"), expect=1)
+    assert "Input/output error" in done.stderr
+    for folder in (a, b):
+        errors = faults(unreadable=f"{folder}/*/manifest.json")
+        assert json.loads(archive(cluster, (a, b), "--json", env=errors).stdout)["mended"] == 1
+    assert contents(a) == contents(b) == whole
+
+
 def test_a_folder_verifies_although_it_has_gone_read_only_or_a_file_is_leased(freed, cleanup):
     cluster, (a, _) = freed
     disk = FailingDisk(cluster.root)

@@ -11,8 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const fs::path archive = "volume-format.1";
-
 /// Written as the product writes it, under a name without a random part.
 VolumeFile expect_golden_blobs(VolumeFileKind kind, const fs::path& volume) {
   const TemporaryFolder folder;
@@ -31,11 +29,13 @@ VolumeFile expect_golden_blobs(VolumeFileKind kind, const fs::path& volume) {
   return file;
 }
 
-TEST(Golden, AVolume) {
-  const fs::path volume = volume_path(archive, example_manifest({}).name);
-  ASSERT_EQ(volume, archive / "run-000012/volume-000003-00000000000000c1-0000000000000e2a-supplement-1");
-  const VolumeManifest manifest = example_manifest({expect_golden_blobs(VolumeFileKind::pages, volume),
-                                                    expect_golden_blobs(VolumeFileKind::packs, volume)});
+void expect_golden_volume(uint32_t format, const fs::path& folder) {
+  const fs::path archive = fmt::format("volume-format.{}", format);
+  const fs::path volume = volume_path(archive, example_manifest({}).name, format);
+  ASSERT_EQ(volume, archive / folder);
+  VolumeManifest manifest = example_manifest({expect_golden_blobs(VolumeFileKind::pages, volume),
+                                              expect_golden_blobs(VolumeFileKind::packs, volume)});
+  manifest.format = format;
   expect_golden(volume / manifest_file_name, Bytes::copy_of(volume_manifest_text(manifest)));
   expect_golden(archive / mark_file_name, Bytes::copy_of(mark_text(0xfeed)));
 
@@ -47,6 +47,12 @@ TEST(Golden, AVolume) {
   for (const VolumeFile& file : read.files) {
     EXPECT_EQ(check_volume_file(volume / file.name, file).value().entries.size(), 2U);
   }
+}
+
+TEST(Golden, AVolume) {
+  expect_golden_volume(1, "run-000012/volume-000003-00000000000000c1-0000000000000e2a-supplement-1");
+  expect_golden_volume(volume_format,
+                       "run-000012/volume-000003-run-000012-00000000000000c1-0000000000000e2a-supplement-1");
 }
 
 }  // namespace

@@ -39,19 +39,21 @@ TEST(VolumeManifest, NamesOnlyFilesOfItsOwnFolder) {
 }
 
 TEST(VolumeManifest, OneOfALaterFormatIsNotDamaged) {
-  const std::string_view members = R"({"format_version":2})";
+  const std::string_view members = R"({"format_version":3})";
   const Result<VolumeManifest> read =
-      parse_volume_manifest(fmt::format(R"({{"format_version":2,"crc64":"{:016x}"}})",
+      parse_volume_manifest(fmt::format(R"({{"format_version":3,"crc64":"{:016x}"}})",
                                         static_cast<uint64_t>(checksum(std::as_bytes(std::span(members))))));
   EXPECT_FALSE(is_lost(read));
-  EXPECT_THAT(read.error().message, HasSubstr("has format 2"));
+  EXPECT_THAT(read.error().message, HasSubstr("has format 3"));
 }
 
-TEST(VolumeName, HasOneSpelling) {
+TEST(VolumeName, HasOneSpellingInEachFormat) {
   for (const uint32_t supplement : {0, 12}) {
     const VolumeName name{ClusterId{~0ULL}, RunNumber{3}, 1'234'567, EraId{5}, supplement};
     const std::string text = volume_path({}, name).filename();
     EXPECT_EQ(parse_volume_name(name.run, text), name);
+    EXPECT_EQ(parse_volume_name(name.run, volume_path({}, name, 1).filename().native()), name);
+    EXPECT_EQ(parse_volume_name(name.run + 1, text), std::nullopt);
     EXPECT_EQ(parse_volume_name(name.run, text + ".old"), std::nullopt);
     EXPECT_EQ(parse_volume_name(name.run, text + "-supplement-0"), std::nullopt);
   }
