@@ -1,0 +1,29 @@
+"""Unless the operator says so, neither one disk nor another user can take both copies of a record."""
+
+import stat
+
+from harness.archives import archive, folders
+from harness.histories import SMALL, save
+from harness.known_bugs import known_bug, open_bug
+
+
+@open_bug(833, "what `pluck archive` writes follows the umask")
+def test_only_the_owner_may_write_what_is_archived_by_hand(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 2)
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster), umask=0)
+    written = [path for folder in pair for path in folder.rglob("*")]
+    assert sum(path.name == "manifest.json" for path in written) == 2
+    with known_bug():
+        assert not [path for path in written if path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)]
+
+
+@open_bug(834, "real links are saved on one disk by default")
+def test_real_links_are_refused_while_all_storage_is_on_one_disk(configured):
+    cluster = configured(**SMALL | {"settings": {"links.source": "udp"}})
+    started = cluster.pluck("up", "--detach", "--no-restart", expect=None)
+    cluster.pluck("down", expect=None)
+    with known_bug():
+        assert started.returncode != 0
+    assert "disk" in started.stderr
