@@ -22,4 +22,4 @@ I first meant to add a third kind of error for unreadable files. It proved needl
 **Test.** `tests/cluster/test_unreadable_archives.py`.
 
 **Cost.** With only one folder, a bad block now fails the read of its records with the system's error, where they were given with their samples listed as `lost`. A volume that lists a loss may keep the files of a killed attempt.
-A manifest that stays unreadable stops `pluck archive` with that error, since `plan_archived_volumes` does not yet go on with the other folder's. Once it is moved away, it is written again.
+The fix also caused [bug 832](832-unreadable-manifest-stops-mending.md).
