@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, and tested the limits.
 
 **A fix to try.** Take forgotten runs from their manifests. List again only the runs whose pages were freed meanwhile.
 
-**Test.** tests/cluster/test_open_reader_bugs.py, expected to fail. It shows the failure, and not the hang.
+**Test.** None yet. One that rolled 260 runs showed the failure once, in 54 s. Twice it had not ended after three minutes on a busy machine, for a cause that is not known.

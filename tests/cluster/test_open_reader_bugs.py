@@ -2,13 +2,11 @@
 
 import shutil
 
-from harness import blobs
 from harness.archives import archive, flip, folders, manifest, volumes
 from harness.histories import SMALL, save, take_run
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_python import pluck  # noqa: F401
 
 
 @open_bug(888, "one damaged manifest hides all loose volumes")
@@ -23,22 +21,6 @@ def test_a_damaged_loose_volume_costs_no_other_run(running):
     flip(loose / "reel-1" / "manifest.json", 40)
     with known_bug():
         assert len(cluster.objects("list", "--archive", loose, "--run", 2)) == 12
-
-
-@open_bug(889, "runs fails once many runs are archived")
-def test_runs_knows_more_archived_runs_than_the_log_keeps(archiving, pluck):  # noqa: F811
-    cluster, pair = archiving()
-    daq = pluck.Cluster(cluster.config)
-    for _ in range(260):
-        last = daq.roll_run("c" * 1024)
-    daq.stop_run()
-    for run in range(1, last + 1, 20):
-        whole = f"run-{run:06}/volume-*[0-9a-f]/manifest.json"
-        (file,) = eventually(lambda: list(pair[0].glob(whole)), f"run {run} to be archived")
-        page = manifest(file.parent)["pages"]["begin"]
-    eventually(lambda: min(blobs.pages(cluster), default=0) >= page, "the log to be freed")
-    with known_bug():
-        assert all(run["saved"] == 0 for run in cluster.objects("runs"))
 
 
 @open_bug(890, "a manifest has a later configuration")

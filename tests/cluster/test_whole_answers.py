@@ -10,7 +10,7 @@ import pytest
 
 from checker.detector import MS
 from harness import blobs
-from harness.archives import archive, folders, volumes
+from harness.archives import archive, folders, manifest, volumes
 from harness.exports import exported, listed_files, manifest_file
 from harness.exports import manifest as export_manifest
 from harness.histories import SMALL, back_up_all, restore, save, take_run
@@ -119,7 +119,9 @@ def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away
     wait_until_archived(cluster, 2)
     await_freed(cluster, pair[0], 2)
     everything = names(pluck.Archive(pair[0]).records(None))
-    with on_tape(pair, volumes(pair[0])[-1:]):
+    # The last volume may have no record.
+    from_last_record_on = [each for each in volumes(pair[0]) if manifest(each)["triggers"]["end"] > 4]
+    with on_tape(pair, from_last_record_on):
         left = [(each["run"], each["trigger"]) for each in cluster.objects("list", "--all-runs", expect=1)]
         assert left[-12:] == everything[-12:]
         for reader in (pluck.Cluster(cluster.config), pluck.Archive(pair[0])):
