@@ -21,5 +21,5 @@ I first meant to add a third kind of error for unreadable files. It proved needl
 
 **Test.** `tests/cluster/test_unreadable_archives.py`.
 
-**Cost.** With only one folder, a bad block now fails the read of its records with the system's error, where they were given with their samples listed as `lost`. A volume that lists a loss may keep the files of a killed attempt.
-The fix also caused [bug 832](832-unreadable-manifest-stops-mending.md).
+**Cost.** Through the cluster, a blob that no folder can read now fails the read with the system's error, where its samples were listed as `lost`. A volume that lists a loss may keep the files of a killed attempt.
+The fix also caused [bug 832](832-unreadable-manifest-stops-mending.md), and [bug 848](848-a-bad-block-hides-a-whole-run.md): I had thought that with only one folder a bad block would fail just its own records, but it hid the whole run.

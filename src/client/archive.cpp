@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "core/standard_streams.h"
+#include "recall/bad_blocks.h"
 
 namespace pluck {
 namespace {
@@ -99,6 +100,7 @@ InArchive locate(const RunCandidate& candidate, const fs::path& folder, bool is_
   place->folders = {folder};
   place->loose = is_loose ? candidate.volumes : std::vector<FoundVolume>();
   place->is_own = candidate.has;
+  place->bad_blocks = std::make_shared<BadBlocks>(is_loose ? folder : run_path(folder, place->run));
   place->as_of = {candidate.newest.cluster, candidate.newest.era, {}};
   place->take_stock = [folder, loose = place->loose, newest = candidate.newest, has = candidate.has] {
     const FolderSearch search = search_in(folder, loose, newest.run, SearchDepth::all);

@@ -2,12 +2,19 @@
 
 #include <ranges>
 
+#include "recall/bad_blocks.h"
+
 namespace pluck {
 namespace {
 
 constexpr size_t max_remembered_whole = 1U << 14;
 
 }  // namespace
+
+bool FolderReader::is_damage(const RunVolumes::File& file, const Error& error) const {
+  return error.kind == Error::Kind::lost ||
+         (bad_blocks_ != nullptr && bad_blocks_->pass_over(file.path, error));
+}
 
 Result<Bytes> FolderReader::read_copy(const RunVolumes::File& file, const BlobRef& ref,
                                       const BlobSource::Read& part) {
@@ -28,7 +35,7 @@ Result<Bytes> FolderReader::read(const BlobRef& ref, const BlobSource::Read& par
     if (bytes) {
       return bytes;
     }
-    passing = is_lost(bytes) ? passing : bytes.error();
+    passing = is_damage(*file, bytes.error()) ? passing : bytes.error();
   }
   return passing ? tl::unexpected(*passing) : loss("the archive has no good copy");
 }
@@ -51,7 +58,7 @@ Result<Page> FolderReader::read_page(const BlobRef& ref) {
 Result<std::optional<Page>> FolderReader::newest_page_in(const RunVolumes::File& file,
                                                          Range<PageNumber> pages) {
   Result<BlobIndex> index = read_blob_index(file.path, file.listed->size, file.listed->blobs);
-  if (is_lost(index)) {
+  if (!index && is_damage(file, index.error())) {
     return std::nullopt;
   }
   PLUCK_TRY(index);

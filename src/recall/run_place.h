@@ -9,6 +9,8 @@
 
 namespace pluck {
 
+class BadBlocks;
+
 /// Where to look for a run's volumes, and which of those that are there belong to it. It takes no folder to
 /// make one, and threads and forked processes may share it.
 struct RunPlace {
@@ -19,7 +21,8 @@ struct RunPlace {
   size_t known_eras = 0;  ///< With more of its history's eras, more volumes may be its own.
   /// Reads every manifest in each folder.
   std::function<RunVolumes()> take_stock;
-  Duration patience = Duration::max();  ///< With a folder that hangs, if no other will do.
+  Duration patience = Duration::max();    ///< With a folder that hangs, if no other will do.
+  std::shared_ptr<BadBlocks> bad_blocks;  ///< Null unless the folder is read without a cluster.
 
   LogPosition as_of;           ///< The head of the cluster's log that has told the next two.
   RangeSet<PageNumber> pages;  ///< Those of any run that are archived.

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "recall/bad_blocks.h"
+
 namespace pluck {
 namespace {
 
@@ -86,7 +88,10 @@ std::vector<FoundVolume> VolumeShelf::load(const Volume& volume) {
   for (const VolumeName& name : found.empty() ? volume.names : std::span<const VolumeName>()) {
     found.emplace_back(folder_, find_volume(folder_, name), name, load_volume_manifest(folder_, name));
     if (const Result<VolumeManifest>& manifest = found.back().manifest; !manifest && !is_lost(manifest)) {
-      trouble_ = manifest.error();
+      const std::filesystem::path file = found.back().path / manifest_file_name;
+      if (!place_->bad_blocks || !place_->bad_blocks->pass_over(file, manifest.error())) {
+        trouble_ = manifest.error();
+      }
     }
   }
   std::erase_if(found, [this](const FoundVolume& each) { return !each.manifest || !place_->is_own(each); });
@@ -122,7 +127,7 @@ FolderReader& VolumeShelf::open(Volume& volume) {
   if (open_.size() == max_open_volumes) {
     open_.pop_back();
   }
-  return open_.emplace_front(volume.number(), std::move(found), files_).reader;
+  return open_.emplace_front(volume.number(), std::move(found), files_, place_->bad_blocks.get()).reader;
 }
 
 const std::optional<VolumeShelf::Outline>& VolumeShelf::outline(Volume& volume) {

@@ -69,8 +69,9 @@ class VolumeShelf {
     uint32_t number() const { return names.front().number; }
   };
   struct OpenVolume {
-    OpenVolume(uint32_t its_number, std::vector<FoundVolume> found, OpenArchiveFiles& files)
-        : number(its_number), pooled(std::move(found)), reader(pooled, files) {}
+    OpenVolume(uint32_t its_number, std::vector<FoundVolume> found, OpenArchiveFiles& files,
+               BadBlocks* bad_blocks)
+        : number(its_number), pooled(std::move(found)), reader(pooled, files, bad_blocks) {}
 
     uint32_t number;
     RunVolumes pooled;

@@ -1,6 +1,7 @@
 // Preloaded into `pluck archive`. It stops before its rename number $STOP_AT_RENAME, has no locks if
 // $NO_LOCKS is set, and changes a bit in each large write to a file whose path has $SPOIL in it.
 // It cannot read older files whose paths match $UNREADABLE, once it has read such files $READABLE times.
+// With $BAD_BYTE, only those reads of them fail that cover this offset.
 // With $STOP_AT_FORK a program stops before it starts its first worker.
 // In an archiver, the one worker that removes the file $STOP_ONCE stops before it gives a file a name that
 // has $STOP_BEFORE in it, or if that is "volume", before it gives a volume its name.
@@ -54,12 +55,14 @@ bool is_spoiled(int file) {
   return part != nullptr && path_of(file).find(part) != std::string::npos;
 }
 
-bool is_unreadable(int file) {
+bool is_unreadable(int file, off_t begin, off_t end) {
   static std::atomic<int> reads = 0;
   const char* pattern = std::getenv("UNREADABLE");
   const char* readable = std::getenv("READABLE");
+  const char* bad = std::getenv("BAD_BYTE");
   return pattern != nullptr && fnmatch(pattern, path_of(file).c_str(), FNM_EXTMATCH) == 0 &&
          std::filesystem::last_write_time("/proc/self/fd/" + std::to_string(file)) < started &&
+         (bad == nullptr || (begin <= std::stol(bad) && std::stol(bad) < end)) &&
          (readable == nullptr || reads++ >= std::stoi(readable));
 }
 
@@ -92,7 +95,7 @@ extern "C" int flock(int file, int operation) {
 }
 
 extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
-  if (is_unreadable(file)) {
+  if (is_unreadable(file, offset, offset + static_cast<off_t>(size))) {
     errno = EIO;
     return -1;
   }
