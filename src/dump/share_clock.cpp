@@ -14,7 +14,7 @@ void ShareClock::order(const SamplesByLink& wanted, Duration ends_in) {
   if (end > schedule_.end) {
     const DetectorTime present = std::min(tools_.source.clock(), end - ends_in);
     const bool is_first = schedule_.end == DetectorTime{};
-    schedule_ = {end, is_first ? present : std::min(present, schedule().present), end - max_dump_lead};
+    schedule_ = {end, {}, is_first ? present : std::min(present, schedule().present), end - max_dump_lead};
     noted_at_ = now;
   }
 }

@@ -6,11 +6,13 @@ namespace pluck {
 
 /// How far a share's time has come by the steady clock alone. A later process goes on from there.
 struct ShareSchedule {
-  DetectorTime end;       ///< Of the samples.
+  DetectorTime end;  ///< Of the samples.
+
+  Since<5> version_5;
   DetectorTime present;   ///< Counted from the time that the order came at.
   DetectorTime at_least;  ///< Counted from the earliest time that it can have come at.
 
-  ShareSchedule after(Duration time) const { return {end, present + time, at_least + time}; }
+  ShareSchedule after(Duration time) const { return {end, {}, present + time, at_least + time}; }
 };
 
 /// Says which of a share's samples are *settled*: a link has written them, or they are waited for no longer.

@@ -17,6 +17,12 @@ StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory) {
   // They name no version, and the process before may have been of the last release.
   for (FormatVersion version = newest_version; is_intact && version >= first_version_with_dumps; --version) {
     if (std::optional<StandingOrders> orders = decode<StandingOrders>(encoded.view(), version)) {
+      // Its one time was by the host's clock, so the schedules begin anew.
+      if (version == first_version_with_dumps) {
+        for (StandingShare& share : orders->shares) {
+          share.schedule = {};
+        }
+      }
       return std::move(*orders);
     }
   }
