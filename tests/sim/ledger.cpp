@@ -216,6 +216,26 @@ void Ledger::apply(const DumpSaved& dump) {
   }
 }
 
+/// For a dump that the latest page has given up.
+void Ledger::check_nothing_is_left(TriggerId id) {
+  const OpenDump* dump = find_dump(pages_.at(pages_.size() - 2).header.state, id);
+  if (!findings_.require(dump != nullptr, "one record", "{} is given up without being open", name_of(id))) {
+    return;
+  }
+  std::vector<Gap> all;
+  for (const ModuleId module : dump->accepted.modules) {
+    const LinkRange links = detector_of(*dump).links_of(module);
+    for (LinkId link = links.begin; link < links.end; ++link) {
+      if (!dump->excluded.contains(link)) {
+        all.push_back({link, samples_of(*dump), GapReason::overwritten});
+      }
+    }
+  }
+  const std::optional<Gap> stored = stored_.find_among(all, volume_of(*dump), state().drained);
+  findings_.require(!stored, "never dropped", "{} is given up, though samples of link {} are on a disk",
+                    name_of(id), stored.value_or(Gap{}).link);
+}
+
 void Ledger::check_dumps(const LogState& state) {
   for (const OpenDump& dump : state.dumps.open) {
     stored_.note_open(dump);
@@ -225,6 +245,7 @@ void Ledger::check_dumps(const LogState& state) {
     // A salvage has left nothing of it.
     if (const LoggedTrigger* dump = find(id); dump != nullptr && !dump->saved_at && open == nullptr &&
                                               state.salvaged_at && state.damaged.exact.contains(id)) {
+      check_nothing_is_left(id);
       by_name_.erase({dump->accepted.decision.key, dump->accepted.decision.t});
       triggers_.erase(id);
       --unsaved_;

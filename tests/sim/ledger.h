@@ -78,6 +78,7 @@ class Ledger {
   void apply(const Accepted& accepted);
   void apply(const Saved& saved, const PageBody& body);
   void apply(const DumpSaved& dump);
+  void check_nothing_is_left(TriggerId id);
   void check_dumps(const LogState& state);
   void check_is_in_time(const RunEvent& event);
   void check_state(const LogState& state);

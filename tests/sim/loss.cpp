@@ -198,6 +198,12 @@ bool Loss::answers_retries() {
     return false;
   }
   for (const auto& [id, retry] : retries) {
+    // A dump that a salvage left open has been given up meanwhile, which the ledger has checked.
+    if (trial_.ledger.find(id) == nullptr && retry->decision.dump) {
+      trial_.findings.require(retry->is_unknown, "holes", "{} is given up, and a retry is not told so",
+                              name_of(id));
+      continue;
+    }
     const bool is_among_too_many_damaged = !trial_.ledger.state().damaged.has(id).has_value();
     trial_.findings.require(!retry->is_unknown || !has_both_pages(id) || is_among_too_many_damaged, "holes",
                             "a retry of {} ends in unknown, though its pages are there", name_of(id));
