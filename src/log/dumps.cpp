@@ -70,6 +70,12 @@ void open_dump(LogState& state, OpenDump dump) {
   PLUCK_CHECK(state.dumps.open.size() < max_open_dumps);
   const std::optional<uint32_t> shared = volume_to_join(state, dump);
   dump.volume = shared ? *shared : first_dump_volume + ++state.dumps.volumes;
+  // The volume's blobs are named by it, and the lineage forgets it after max_eras.
+  for (const OpenDump& other : state.dumps.open) {
+    if (volume_of(other) == volume_of(dump)) {
+      dump.run_id = other.run_id;
+    }
+  }
   state.dumps.open.push_back(std::move(dump));
 }
 

@@ -102,6 +102,22 @@ TEST_P(Dumps, KeepTheirHoldWhenALeaderOfAnEarlierEraWakesUp) {
   EXPECT_THAT(gaps_of(answered(attempt, 60s)), IsEmpty());
 }
 
+TEST_P(Dumps, KeepWhatIsWrittenWhenOneJoinsAfterMoreErasThanAPageLists) {
+  Trial& trial = begin();
+  const Attempt& first = draining(trial, dump(1s));
+  const RunNumber run = trial.ledger.state().run;
+  for (size_t era = 0; era < max_eras; ++era) {
+    const EraId before = trial.ledger.state().lineage.eras.back().id;
+    trial.faults.replace_etcd(10ms);
+    trial.await("a new era", [&] { return trial.ledger.state().lineage.eras.back().id != before; });
+  }
+  ASSERT_EQ(trial.ledger.state().run, run);
+  Decision second = dump(1s);
+  second.before = second.t - first.decision.t;
+  accepted(trial.submit(second));
+  EXPECT_THAT(gaps_once_healed(trial, first), IsEmpty());
+}
+
 TEST_P(Dumps, BlameNoLinkForWhatAPowerCutTook) {
   Trial& trial = begin();
   const Attempt& attempt = accepted(trial.submit(dump()));
@@ -156,7 +172,9 @@ TEST_P(Dumps, ListADeadHostAndAnExcludedLink) {
   carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, true});
   trial.faults.power_off(trial.node(Role::readout, 0).host, 1h);
   trial.run_for(2 * trial.config.buffer);
-  const Attempt& attempt = answered(trial.submit(dump()), 60s);
+  const Attempt& attempt = trial.submit(dump());
+  trial.await("acceptance", [&] { return attempt.trigger.has_value(); }, very_long + 1500ms);
+  answered(attempt, 60s);
   const SampleRange all = trial.config.detector.samples_in(attempt.decision.window());
   EXPECT_THAT(gaps_of(attempt), testing::ElementsAre(Gap{LinkId{0}, all, GapReason::readout_unreachable},
                                                      Gap{LinkId{1}, all, GapReason::excluded},
