@@ -4,7 +4,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <future>
 #include <ranges>
+#include <set>
+#include <thread>
 
 #include "archive/archive_folder.h"
 #include "archive/draft_files.h"
@@ -15,6 +18,9 @@ namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// With a folder that was used earlier, and may hang.
+constexpr Duration patience = 3s;
 
 /// It keeps symbolic links, which a site may point elsewhere later.
 Result<fs::path> absolute_folder(const fs::path& folder) {
@@ -28,36 +34,68 @@ Result<fs::path> absolute_folder(const fs::path& folder) {
   return fs::equivalent(plain, real, error) ? plain : real;
 }
 
-/// The identity of the folder that was last used at this path.
-std::optional<uint64_t> logged_id(const fs::path& folder, std::span<const ArchivePlace> known) {
-  for (const ArchivePlace& place : known | std::views::reverse) {
-    if (const auto same = std::ranges::find(place.folders, folder.native(), &ArchiveFolder::path);
-        same != place.folders.end()) {
-      return same->id;
-    }
-  }
-  return std::nullopt;
+bool are_one(const fs::path& one, const fs::path& other) {
+  std::error_code ignored;
+  return fs::equivalent(one, other, ignored);
 }
 
-Result<uint64_t> mark_folder(const fs::path& folder, std::span<const ArchivePlace> known, bool is_new,
-                             const OnNote& on_note) {
+/// The marks that can be read in time.
+std::set<uint64_t> marks_in(const std::set<fs::path>& folders) {
+  std::vector<std::future<Result<uint64_t>>> answers;
+  for (const fs::path& folder : folders) {
+    std::packaged_task<Result<uint64_t>()> task([folder] { return read_mark(folder); });
+    answers.push_back(task.get_future());
+    std::thread(std::move(task)).detach();
+  }
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  std::set<uint64_t> marks;
+  for (std::future<Result<uint64_t>>& answer : answers) {
+    if (answer.wait_until(deadline) == std::future_status::ready) {
+      answer.get().map([&](uint64_t id) { marks.insert(id); });
+    }
+  }
+  return marks;
+}
+
+/// The log's folders whose marks show neither at any of its paths nor in `folders`. The last used come first.
+std::vector<ArchiveFolder> unseen_folders(const Folders& folders, std::span<const ArchivePlace> known) {
+  std::vector<ArchiveFolder> unseen;
+  std::set<fs::path> paths(folders.begin(), folders.end());
+  for (const ArchivePlace& place : known | std::views::reverse) {
+    for (const ArchiveFolder& folder : place.folders) {
+      paths.insert(unseen.emplace_back(folder).path);
+    }
+  }
+  std::erase_if(unseen,
+                [seen = marks_in(paths)](const ArchiveFolder& each) { return seen.contains(each.id); });
+  return unseen;
+}
+
+/// What is written to a bare mount point is out of sight once the disk is back. Neither its path nor its
+/// contents tell one: a path has many spellings, and an archiver may have been at work when the disk went.
+Result<uint64_t> mark_folder(const fs::path& folder, const Folders& both, std::span<const ArchivePlace> known,
+                             bool is_new, const OnNote& on_note) {
+  // In this order, so that a mark which another has written meanwhile is not taken for damaged.
+  std::error_code ignored;
+  const bool has_file = fs::exists(folder / mark_file_name, ignored);
   Result<uint64_t> id = read_mark(folder);
   if (!is_lost(id)) {
     return id;
   }
-  std::error_code ignored;
-  const bool is_damaged = fs::exists(folder / mark_file_name, ignored);
-  const std::optional<uint64_t> logged = is_new ? std::nullopt : logged_id(folder, known);
-  // What is written to a bare mount point is out of sight once the disk is back.
-  if (logged && !is_damaged && archived_runs(folder).value_or(std::vector<RunNumber>()).empty()) {
+  const std::vector<ArchiveFolder> unseen = unseen_folders(both, known);
+  const auto own = std::ranges::find_if(unseen, std::bind_front(are_one, folder), &ArchiveFolder::path);
+  if (!is_new && !has_file && !unseen.empty()) {
     return failure(
-        "runs were archived in {0}, and now it has neither them nor its mark. Mount its disk; if that was "
-        "replaced or emptied, give --new-folder {0}",
-        folder.native());
+        "{0} has no mark, and that of the archive in {1} cannot be found. Mount its disk; if {0} is not a "
+        "bare "
+        "mount point, give `pluck archive` --new-folder {0}",
+        folder.native(), (own != unseen.end() ? *own : unseen.front()).path);
   }
-  PLUCK_TRY(write_text(folder / mark_file_name, mark_text(logged.value_or(random_id())),
-                       is_damaged ? DraftFiles::Existing::is_replaced : DraftFiles::Existing::stays));
-  if (is_damaged || logged) {
+  const bool is_the_same =
+      own != unseen.end() && (has_file || !archived_runs(folder).value_or(std::vector<RunNumber>()).empty());
+  PLUCK_TRY(write_text(folder / mark_file_name, mark_text(is_the_same ? own->id : random_id()),
+                       has_file ? DraftFiles::Existing::is_replaced : DraftFiles::Existing::stays));
+  if (has_file || is_the_same) {
     on_note(mended_note(id.error().message));
   }
   return read_mark(folder);
@@ -87,11 +125,8 @@ Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::spa
                                                 const OnNote& on_note) {
   std::vector<ArchiveFolder> marked;
   for (const fs::path& folder : folders) {
-    const bool is_new = std::ranges::any_of(new_folders, [&](const fs::path& named) {
-      std::error_code ignored;
-      return fs::equivalent(named, folder, ignored);
-    });
-    const Result<uint64_t> id = mark_folder(folder, known, is_new, on_note);
+    const bool is_new = std::ranges::any_of(new_folders, std::bind_front(are_one, folder));
+    const Result<uint64_t> id = mark_folder(folder, folders, known, is_new, on_note);
     PLUCK_TRY(id);
     marked.push_back({*id, folder});
   }
@@ -146,6 +181,10 @@ Result<std::unique_ptr<RunLock>> RunLock::take(std::span<const ArchiveFolder> fo
   for (const ArchiveFolder& folder : folders) {
     const fs::path path = run_path(folder.path, run);
     PLUCK_TRY(make_folder(path));
+    if (const fs::path first = run_path(folders[0].path, run); path != first && are_one(path, first)) {
+      return failure("{} and {} are one folder, so they hold only one copy; remove the link between them",
+                     first.native(), path.native());
+    }
     const int descriptor = lock->descriptors_.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
       on_note(fmt::format("Waiting for another `pluck archive` that is at work in {}.", path.native()));

@@ -18,8 +18,9 @@ using OnNote = std::function<void(const std::string&)>;
 /// written, two that no one fault could take.
 Result<Folders> check_folders(const Config& config, const Folders& folders, bool same_filesystem);
 
-/// Marks a folder that has no sound mark. `known` is where the log has archives. An empty folder at one of
-/// those paths is refused, unless it is among `new_folders`.
+/// Marks a folder that has no sound mark. `known` is where the log has archives. Unless all of those
+/// show their marks, a folder without one may be a bare mount point, and is refused if it is not among
+/// `new_folders`.
 Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::span<const ArchivePlace> known,
                                                 std::span<const std::filesystem::path> new_folders,
                                                 const OnNote& on_note);
