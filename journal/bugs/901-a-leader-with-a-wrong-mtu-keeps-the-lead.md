@@ -13,7 +13,8 @@ The rule for a lossy leader then moves the lead from the node where both bad pat
 
 **Not taken.** Padding the probes would block them, so the leader could not offer the lead. Having clients ask for an acknowledgement would take a leader that has stopped reading, as it does in an overload, for a cut.
 
-**What this does not see.** A path that drops large packets only between a client's host and the leader's. And with one trigger node dead, or on the leader's host, the two others cannot tell which end is at fault: both raise the alarm, and the lead stays. These are reasoned.
+**What this does not see.** A path that drops large packets only between a client's host and the leader's. And with one trigger node dead, or on the leader's host, the two others cannot tell which end is at fault: both raise the alarm, and the lead stays.
+A second model showed that the first version raised none then, since it counted the path to a silent node as sound. That is mended, with `test_dropped_large_packets_raise_an_alarm_while_a_standby_is_dead`.
 
 **Tests.** `test_a_leader_that_gets_no_large_packets_gives_way`, `Scenario.TheLeadLeavesAHostThatDropsLargePackets`, and a mutation.
 

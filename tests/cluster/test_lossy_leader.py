@@ -47,6 +47,15 @@ def test_a_leader_that_gets_no_large_packets_gives_way(running):
     cluster.check()
 
 
+def test_dropped_large_packets_raise_an_alarm_while_a_standby_is_dead(running):
+    cluster = running(hosts=THREE_SERVERS, isolated=True)
+    leader = cluster.leader()
+    host = cluster.layout.host_of(leader)
+    cluster.kill(min(set(cluster.names("trigger")) - {leader}))
+    cluster.network.drop(cluster.network.others(host), [host], over_bytes=1000)
+    eventually(lambda: "MTU" in str(cluster.status()["alarms"]), "an alarm", cluster.allow(15))
+
+
 @open_bug(101, "a leader that loses packets holds triggers up", always_shows=False)
 def test_nobody_waits_long_for_a_leader_that_loses_packets(running):
     cluster = running(hosts=THREE_SERVERS, isolated=True)

@@ -75,11 +75,12 @@ bool Colleagues::were_all_held_up_since(Instant then) const {
 }
 
 bool Colleagues::drops_large_packets() const {
-  const auto any_where = [this](bool fails) {
-    return std::ranges::any_of(
-        paths_, [=](const Path& path) { return path.large_packets && path.large_packets->fails() == fails; });
+  const auto any = [this](bool (LargePacketCheck::*verdict)() const) {
+    return std::ranges::any_of(paths_, [=](const Path& path) {
+      return path.large_packets && std::invoke(verdict, *path.large_packets);
+    });
   };
-  return any_where(true) && !any_where(false);
+  return any(&LargePacketCheck::fails) && !any(&LargePacketCheck::passes);
 }
 
 bool Colleagues::owns(Peer peer) const {

@@ -39,7 +39,7 @@ class Colleagues {
   /// The same, if the probes that are under way were answered now.
   Duration path_hold_ups_so_far() const;
   bool were_all_held_up_since(Instant then) const;
-  /// Whether there are paths to other hosts, and large packets are dropped on all of them.
+  /// Whether nodes of other hosts answer, and large packets are dropped on the paths to all of those.
   bool drops_large_packets() const;
 
   bool owns(Peer peer) const;

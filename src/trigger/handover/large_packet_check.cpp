@@ -29,7 +29,8 @@ bool LargePacketCheck::on_message(const Message& message) {
 
 void LargePacketCheck::step(Instant probed_at) {
   const Instant now = world_->now();
-  if (probed_at < now - patience) {
+  is_heard_ = probed_at >= now - patience;
+  if (!is_heard_) {
     dropped_ = 0;
   } else if (sent_at_ && probed_at >= *sent_at_ + patience) {
     ++dropped_;

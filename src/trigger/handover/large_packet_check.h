@@ -18,6 +18,8 @@ class LargePacketCheck {
 
   Peer line() const { return line_; }
   bool fails() const;
+  /// Neither holds while the other node is silent.
+  bool passes() const { return is_heard_ && !fails(); }
 
   void on_close() { sent_at_.reset(); }
   bool on_message(const Message& message);
@@ -29,6 +31,7 @@ class LargePacketCheck {
   Peer line_;
   std::optional<Instant> sent_at_;
   Instant next_echo_;
+  bool is_heard_ = false;
   uint32_t dropped_ = 0;  ///< In a row.
 };
 
