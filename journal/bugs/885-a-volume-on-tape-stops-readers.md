@@ -13,3 +13,6 @@ Found by a model that wrote none of the code, and tested the archive and the man
 **Test.** In tests/cluster/test_whole_answers.py, `test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away` and `test_a_search_by_time_needs_no_run_on_tape_that_has_no_window_then`.
 
 **Cost.** One page for each stretch of absent runs.
+
+**The fix broke plain use at first.** A second model moved the oldest volumes to tape, up to the middle of a run, and every search by time then died. The page that was read to rule runs out was a hole, and nothing had been given to hear of holes.
+`test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape` has that case.

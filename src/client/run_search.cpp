@@ -65,7 +65,7 @@ RangeSet<RunNumber> ruled_out_before(Reader& reader, RunNumber number, const Rec
   std::ignore = reader.find_run(number).and_then([&](const RunInfo& run) {
     return reader.read_pages(
         run, run.first_page, [&](const PageContents& pages) { return pages.pages.contains(run.first_page); },
-        judge);
+        judge, [](const Hole& /*hole*/) {});
   });
   return runs;
 }

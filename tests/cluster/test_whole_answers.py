@@ -149,6 +149,19 @@ def test_a_search_by_time_needs_no_run_on_tape_that_has_no_window_then(running):
         assert "run 1" in cluster.pluck("list", "--archive", pair[0], "--at", first["t"], expect=1).stderr
 
 
+def test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES)
+    save(cluster, "first", 1)
+    cluster.pluck("run", "roll")
+    eventually(lambda: len(list(pair[0].glob("run-000002/volume-*[0-9a-f]"))) > 1, "two volumes")
+    save(cluster, "late", 1)
+    (sought,) = cluster.objects("list", "--run", 2)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    with on_tape(pair, [*volumes(pair[0], 1), volumes(pair[0], 2)[0]]):
+        assert cluster.objects("list", "--archive", pair[0], "--at", sought["t"], expect=None) == [sought]
+
+
 def test_a_search_by_time_asks_the_storage_nodes_for_no_freed_page(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early")
