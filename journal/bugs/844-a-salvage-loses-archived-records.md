@@ -21,3 +21,6 @@ My first version checked the blob's checksum and skipped the reader's own test. 
 **Test.** `test_records_are_whole_although_the_log_has_forgotten_their_volume`.
 
 **Cost.** The run's packs are in the archive twice, and reading such a folder by itself takes `--origin`. After a salvage, each blob that really is lost costs a look in the folders.
+
+**The fix silenced an alarm at first.** A second model showed that after a salvage, one archive folder that cannot be read hid `data_lost`. The monitor now raises it for any pack that every storage node denies having, unless a folder shows that pack.
+`test_a_folder_that_cannot_be_read_hides_no_loss` has that case. Lost pages were not tried.

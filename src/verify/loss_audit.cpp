@@ -149,14 +149,26 @@ void LossAudit::check(const BlobRef& pack, VolumeId volume) {
   ++checking_;
   cost_ += request_cost;
   blobs_.get(pack, {{0, 0}, [](const Bytes& /*nothing*/) { return true; }},
-             lifetime_.guard([this, volume](const Result<Bytes>& found) {
+             lifetime_.guard([this, pack, volume](const Result<Bytes>& found) {
                --checking_;
                if (is_lost(found)) {
                  ++findings_.packs[volume];
                } else if (!found) {
                  is_conclusive_ = false;
+                 check_nodes_alone(pack, volume);
                }
              }));
+}
+
+/// An archive folder that cannot be read must not hide that no storage node has the pack.
+void LossAudit::check_nodes_alone(const BlobRef& pack, VolumeId volume) {
+  ++checking_;
+  blobs_.check_copies(pack, 1s, lifetime_.guard([this, volume](const BlobSource::Copies& copies) {
+    --checking_;
+    if (copies.good.empty() && copies.unheard.empty()) {
+      ++findings_.packs[volume];
+    }
+  }));
 }
 
 }  // namespace pluck

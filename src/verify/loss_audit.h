@@ -54,6 +54,7 @@ class LossAudit {
   bool check_more_of_dump();
   void take(const Page& page);
   void check(const BlobRef& pack, VolumeId volume);
+  void check_nodes_alone(const BlobRef& pack, VolumeId volume);
 
   BlobSource& blobs_;
   LogState state_;

@@ -1,14 +1,16 @@
 """What a salvage has not given up stays whole, whether it is on a disk that returns or in the archive."""
 
+import shutil
+
 import pytest
 
 from harness import blobs
-from harness.archives import logged_packs
+from harness.archives import archive, folders, logged_packs
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import SMALL, TWO, cut_power, save, start_hosts
 from harness.known_bugs import known_bug, open_bug
-from harness.waiting import eventually
+from harness.waiting import eventually, now
 from test_archivers import archiving, wait_until_archived  # noqa: F401
 
 
@@ -58,6 +60,23 @@ def test_a_disk_that_returns_passes_on_its_copies_before_it_is_to_be_emptied(run
     assert cluster.objects("get", "--run", 1, f"1-{len(records)}") == records
     cluster.wait_for_two_copies()
     assert cluster.verifies(1) and not blobs.packs(cluster, 3)
+
+
+def test_a_folder_that_cannot_be_read_hides_no_loss(running):
+    cluster = running(**SMALL)
+    save(cluster, "archived", 1)
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster))
+    eventually(lambda: not blobs.packs(cluster, 1), "run 1 to be freed")
+    cluster.start_run()
+    while not any(pack.holders() == set(TWO) for pack in logged_packs(cluster, 2)):
+        save(cluster, f"{now()}", 3)
+    blobs.wait_for_third_copies(cluster)
+    cut_power(cluster)
+    shutil.rmtree(pair[0])
+    pair[0].symlink_to(pair[0])
+    lose_two_disks(cluster)
+    eventually(lambda: "data_lost" in cluster.status()["alarm_kinds"], "the alarm", cluster.allow(30))
 
 
 @pytest.fixture
