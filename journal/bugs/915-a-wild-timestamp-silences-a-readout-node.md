@@ -8,4 +8,4 @@ Status: open
 
 **Likely cause,** by reading. The node reports the link's offset in each answer. `is_sensible` in `keeper.cpp` drops every answer with an offset of over 140 years, so the node counts as silent and is given up.
 
-**Test.** `test_a_readout_node_that_has_the_samples_is_waited_for.py::test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing` is expected to fail.
+**Test.** `test_a_readout_node_that_has_the_samples_is_waited_for.py::test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing` is expected to fail. It is not strict: it showed the bug in one of three runs on a busy machine, for an unknown reason, while the finder's script still showed it.

@@ -121,7 +121,7 @@ def test_excluding_a_node_that_cannot_deliver_frees_its_triggers(running):
         cluster.stop_run()
 
 
-@open_bug(915, "one link's wild timestamp silences its readout node")
+@open_bug(915, "one link's wild timestamp silences its readout node", always_shows=False)
 def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(running):
     detector = Detector(modules=4, links_per_module=1, sample_period_ns=200_000, buffer_s=3)
     cluster = running(detector=detector, settings=UDP)

@@ -30,6 +30,9 @@ def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa
     cluster.pluck("apply")
     save(cluster, "key", 1)
     eventually(lambda: list(pair[0].glob("*/volume-*[0-9a-f]/manifest.json")), "a first volume")
+    # One of these has opened after the change.
+    count = len(list(pair[0].glob("*/volume-*"))) + cluster.status()["archive"]["waiting_volumes"]
+    eventually(lambda: len(list(pair[0].glob("*/volume-*[0-9a-f]"))) > count + 2, "later volumes")
     cluster.stop_run()
     wait_until_archived(cluster)
     last = manifest(max(pair[0].glob("*/volume-*[0-9a-f]")))

@@ -45,6 +45,9 @@ def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup, is_
     retire(cluster)
     cluster.down()
 
+    if is_slow:  # The host then has only the log to learn it from.
+        (note,) = (cluster.root / "state").glob("*.note")
+        note.unlink()
     with ThreadPoolExecutor() as pool:
         starting = pool.submit(start, cluster)
         if is_slow:
