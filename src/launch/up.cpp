@@ -34,8 +34,8 @@ namespace {
 
 /// Long enough for the supervisor to have tried a node several times.
 constexpr Duration failing_limit = 2s;
-/// A new cluster has no log that could settle whether the node is retired.
-constexpr Duration failing_limit_without_log = 10s;
+/// The search for the log may wait 10 s for a host, and a new cluster has none to find.
+constexpr Duration failing_limit_without_log = 20s;
 constexpr Duration copy_check_period = 500ms;
 constexpr size_t max_nodes_named = 5;
 
@@ -166,7 +166,7 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
   const Config& config = host.config();
   const auto client = Client::connect(config);
   PLUCK_TRY(client);
-  std::map<NodeId, Instant> failing_since;
+  std::map<std::pair<NodeId, Duration>, Instant> failing_since;
   Instant end_known_at = std::chrono::steady_clock::now();
   // Every host may be doing this at once.
   const auto matters = [&](const Node& node) {
@@ -199,8 +199,9 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
     }
     for (const Node* node : unready) {
       const std::string error = last_error_of(config, *node);
+      const Duration patience = std::min(patience_with(*node, *status), std::max(failing_limit, limit / 2));
       if (!error.empty() &&
-          now - failing_since.try_emplace(node->id, now).first->second > patience_with(*node, *status)) {
+          now - failing_since.try_emplace({node->id, patience}, now).first->second > patience) {
         return failure("{} cannot start: {}\n{}The other nodes are running; `pluck down` stops them.{}",
                        node->name, error, describe_size_limits(), advice_on(*node));
       }
