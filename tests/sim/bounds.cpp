@@ -31,10 +31,16 @@ void BoundsChecker::check(const Keep& keep) {
   const int64_t room = (config_.detector.frames_in(config_.hold) + 1) * frame_samples;
   for (const ModuleRanges& claim : keep.claims) {
     int64_t samples = 0;
+    int64_t of_logged_triggers = 0;
     for (const SampleRange range : claim.ranges) {
       samples += range.size();
+      for (const SampleSet rest = SampleSet{{range}} - forgotten_[claim.module];
+           const SampleRange part : rest.ranges) {
+        of_logged_triggers += part.size();
+      }
     }
-    findings_.require(samples <= room, "bounded", "more of module {} is accepted than can be kept",
+    has_shown_bug_991_ = has_shown_bug_991_ || (samples > room && of_logged_triggers <= room);
+    findings_.require(of_logged_triggers <= room, "bounded", "more of module {} is accepted than can be kept",
                       claim.module);
   }
 }

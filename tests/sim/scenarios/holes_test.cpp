@@ -200,6 +200,40 @@ TEST_P(Holes, AHoleWithAllPagesOfManyLeadersHidesNoEarlierOne) {
   EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
 }
 
+TEST_P(Holes, IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage) {
+  Trial& trial = begin_with_losses();
+  const Node& remembering = trial.node(Role::trigger, (trial.leader().index + 1) % 3);
+  const auto crash_the_others = [&](Duration length) {
+    const Epoch before = trial.office().epoch;
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      if (node.id != remembering.id) {
+        trial.faults.crash(node, length);
+      }
+    }
+    trial.await("a takeover", [&] { return trial.office().epoch > before; });
+    trial.run_for(100ms);
+  };
+  const Duration most_of_the_hold = trial.config.hold * 3 / 4;
+  accepted(trial.submit(decision(module(1), 9s)));  // So that the log is not settled beyond the page.
+  const TriggerId first = accepted(trial.submit(decision(module(0), 7s, most_of_the_hold))).trigger.value();
+  answered(trial.submit(decision(module(1))));
+  trial.run_for(500ms);
+  for (const LoggedPage& page : trial.ledger.pages()) {
+    if (page.header.contents.accepted.contains(first)) {
+      loss->lose_page(page.header.number);
+    }
+  }
+  trial.faults.pause(remembering.id, 2s);
+  crash_the_others(50ms);
+  accepted(trial.submit(decision(module(0), 7800ms, most_of_the_hold)));
+  trial.run_for(2s);
+  crash_the_others(2s);
+  knock_out_all(Role::builder, 6s);
+  trial.run_for(6s);
+  EXPECT_TRUE(trial.bounds.has_shown_bug_991());
+  settle();
+}
+
 TEST_P(Holes, ALostPackCostsOnlyItsOwnSamples) {
   Trial& trial = begin_with_losses();
   const Attempt& first = answered(trial.submit(decision(module(0))));
