@@ -48,12 +48,14 @@ def find_catch(mutation: Mutation, build: Build, searches: bool) -> Catch | None
     with build.mutated(mutation, programs) as mutants:
         hunt = Hunt(mutants, build.folder)
         catch = try_catcher(hunt, programs[0], mutation.caught_by) if mutation.caught_by else None
-        return catch or (search(hunt, mutation) if searches or not mutation.caught_by else None)
+        return catch or (search(hunt, mutation) if searches else None)
 
 
-def flaws_of(table: list[Mutation]) -> list[str]:
+def flaws_of(table: list[Mutation], searches: bool) -> list[str]:
     flaws = [f"rule {rule} has no mutation" for rule in rules_without(table)]
     for mutation in table:
+        if not mutation.caught_by and not searches:
+            flaws.append(f"{mutation}: it has no `caught_by`; --name finds one")
         try:
             mutation.apply()
         except (OSError, ValueError) as error:
@@ -73,7 +75,7 @@ def main() -> int:
     arguments = parser.parse_args()
 
     table = read_mutations()
-    if (flaws := flaws_of(table)) or arguments.quotes:
+    if (flaws := flaws_of(table, arguments.name)) or arguments.quotes:
         sys.stdout.writelines(f"{flaw}\n" for flaw in flaws)
         return 1 if flaws else 0
     mutations = [m for m in table if any(word in f"{m} {m.file}" for word in arguments.words or [""])]

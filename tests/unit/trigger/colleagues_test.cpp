@@ -2,31 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include "format/echo_message.h"
 #include "support/sim_config.h"
 #include "trigger/handover/slowness.h"
+#include "unit/trigger/paths.h"
 
 namespace pluck {
 namespace {
-
-/// Keeps the probes and echoes until they are answered.
-class Paths final : public World {
- public:
-  Instant now() const override { return time; }
-  DetectorTime clock() const override { return {}; }
-  uint64_t random() override { return 1; }
-  void keep_open(Peer /*dialled*/) override {}
-  bool is_open(Peer /*peer*/) const override { return true; }
-  void close(Peer /*peer*/) override {}
-  void transmit(Peer peer, MessageKind kind, Bytes /*body*/, std::span<const Bytes> /*payload*/) override {
-    (kind == Echo::kind ? echoed : probed).push_back(peer);
-  }
-  size_t queued_bytes(Peer /*peer*/) const override { return 0; }
-
-  Instant time{1h};
-  std::vector<Peer> probed;
-  std::vector<Peer> echoed;
-};
 
 TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
