@@ -173,7 +173,8 @@ def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
     marks = {(mark := folder / "pluck-archive.json"): mark.read_bytes() for folder in (a, b)}
     (a / "pluck-archive.json").unlink()
     flip(b / "pluck-archive.json", 40)
-    archive(cluster, (a, b))
+    assert f"--new-folder {a}" in archive(cluster, (a, b), expect=1).stderr
+    archive(cluster, (a, b), "--new-folder", a)
     assert {mark: mark.read_bytes() for mark in marks} == marks
     for folder in (a, b):
         (volumes(folder)[0] / "manifest.json").unlink()

@@ -157,7 +157,8 @@ def test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape(archiving): 
     save(cluster, "late", 1)
     (sought,) = cluster.objects("list", "--run", 2)
     cluster.stop_run()
-    wait_until_archived(cluster)
+    for run in (1, 2):
+        wait_until_archived(cluster, run)
     with on_tape(pair, [*volumes(pair[0], 1), volumes(pair[0], 2)[0]]):
         assert cluster.objects("list", "--archive", pair[0], "--at", sought["t"], expect=None) == [sought]
 

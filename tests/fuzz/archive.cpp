@@ -38,7 +38,7 @@ void read_manifest(ByteView input) {
   // No mutation would find a good checksum.
   if (auto json = nlohmann::ordered_json::parse(bytes.text(), nullptr, false); json.is_object()) {
     json.erase("crc64");
-    read_text(sealed_text(json));
+    read_text(sealed_text(volume_format, json));
   }
 }
 

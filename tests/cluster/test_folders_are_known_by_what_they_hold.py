@@ -1,0 +1,46 @@
+"""A folder that has another path is still known, and one that only has the path does not pass for it."""
+
+import shutil
+
+import pytest
+
+from harness.histories import SMALL, save, take_run
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually
+from test_archivers import archiving, wait_until_archived  # noqa: F401
+
+
+@open_bug(824, "a changed cluster.dir starts an empty or a stale cluster")
+@pytest.mark.parametrize("new_folder", ["empty", "stale"])
+def test_a_start_that_would_leave_records_behind_is_refused(running, new_folder):
+    cluster = running(**SMALL)
+    save(cluster, "first", 1)
+    cluster.down()
+    old, new = cluster.root / "state", cluster.root / "new"
+    if new_folder == "stale":
+        shutil.copytree(old, new, symlinks=True)
+        cluster.up()
+        take_run(cluster, "second")
+        cluster.down()
+    else:
+        old.rename(cluster.root / "misspelt")
+    cluster.reconfigure(settings={**cluster.layout.settings, "cluster.dir": str(new)})
+    started = cluster.pluck("up", "--detach", "--no-restart", expect=None)
+    with known_bug():
+        assert started.returncode != 0
+
+
+@open_bug(825, "swapped folders stop the archive")
+def test_the_archive_goes_on_after_its_folders_have_exchanged_their_paths(archiving):  # noqa: F811
+    cluster, (a, b) = archiving()
+    save(cluster, "first", 1)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    cluster.down()
+    between = a.rename(cluster.root / "between")
+    b.rename(a)
+    between.rename(b)
+    cluster.up()
+    take_run(cluster, "second")
+    with known_bug():
+        eventually(lambda: cluster.objects("runs")[1]["samples"] == "archived", "run 2", cluster.allow(15))
