@@ -13,3 +13,5 @@ Found by a model that wrote none of the code, and tested the archive and the man
 **Test.** tests/cluster/test_volume_livetime.py, which compares each module and cause to the nanosecond.
 
 **Cost.** A volume closes one report of the links later, and later still while one stalls. What a silent node has not reported by a cut counts as dead, as at a roll.
+
+Volumes now share more pages. `test_an_export_names_a_volume_that_leaves_and_takes_one_that_returns` once found two of its missing records in the volume before, and rightly exported them with their samples listed as lost. It now moves that empty volume too.

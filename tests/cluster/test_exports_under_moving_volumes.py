@@ -45,7 +45,9 @@ def test_an_export_names_a_volume_that_leaves_and_takes_one_that_returns(archivi
     wait_until_archived(cluster)
     await_freed(cluster, pair[0], 1)
     whole = [each for folder in pair for each in volumes(folder) if each.suffix != ".partial"]
-    middle = [each for each in whole if {4, 5, 6} & set(triggers_in(each))]
+    # A volume closes after the next has opened, so the empty one before may have these records' pages too.
+    third, sixth = (max(manifest(each)["volume"] for each in whole if n in triggers_in(each)) for n in (3, 6))
+    middle = [each for each in whole if third < manifest(each)["volume"] <= sixth]
     first, last = (manifest(each)["volume"] for each in (middle[0], middle[-1]))
     named = f"volume {first} is" if first == last else f"volumes {first}-{last} are"
     tape = {each: each.rename(cluster.root / f"tape-{n}") for n, each in enumerate(middle)}
