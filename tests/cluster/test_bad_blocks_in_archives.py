@@ -1,18 +1,33 @@
 """With only one folder, a block that cannot be read costs what it holds, and no more."""
 
-from harness.archives import faults, manifest, volumes
+from harness.archives import faults, finished_volumes, records_in
 from harness.cluster import json_lines
 from harness.exports import comparable, exported
 from harness.histories import save
 from harness.waiting import eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+
+
+def archive_by_themselves(cluster, folder, records):
+    """Neighbouring volumes share the pages round their cut, so none is cut while records are saved."""
+
+    def restart(settings):
+        cluster.pluck("down", "--keep-run")
+        cluster.reconfigure(settings=settings)
+        cluster.up()
+
+    restart(SHORT_VOLUMES)
+    eventually(lambda: records_in(finished_volumes(folder)) == records, "a volume with these records")
+    restart(ARCHIVE)
+    eventually(lambda: not cluster.status()["archive"]["waiting_volumes"], "all that is cut to be archived")
 
 
 def test_readers_give_all_the_rest_and_name_the_file(archiving):  # noqa: F811
-    cluster, (a, _) = archiving(SHORT_VOLUMES)
-    for part in (1, 2, 3):
+    cluster, (a, _) = archiving()
+    for part in (1, 2):
         save(cluster, f"part{part}-", 2)
-        eventually(lambda count=2 * part: records_in(a) == count, "a volume with these records")
+        archive_by_themselves(cluster, a, 2 * part)
+    save(cluster, "part3-", 2)
     cluster.stop_run()
     wait_until_archived(cluster)
     cluster.down()
@@ -22,7 +37,7 @@ def test_readers_give_all_the_rest_and_name_the_file(archiving):  # noqa: F811
 
     listed, records = json_lines(read("list")), comparable(json_lines(read("get", "1-6")))
     read("export", "whole")
-    volume = next(each for each in volumes(a) if records_in(a, each.name) >= 3)
+    _, volume, _ = (each for each in finished_volumes(a) if records_in([each]))
     for kind in ("packs", "pages", "manifest"):
         file = min(volume.glob(f"{kind}*"))
         # The last byte is in the block of a file's index, without which none of its blobs is found.
@@ -41,12 +56,3 @@ def test_readers_give_all_the_rest_and_name_the_file(archiving):  # noqa: F811
 
             read("export", "whole", env=errors, expect=None)
             assert exported(cluster.root / "whole") == records
-
-
-def records_in(folder, last_volume="w"):
-    """In the whole volumes up to that name."""
-    return sum(
-        manifest(volume)["records"]
-        for volume in folder.glob("run-000001/volume-*")
-        if not volume.suffix and volume.name <= last_volume
-    )

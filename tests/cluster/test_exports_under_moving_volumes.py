@@ -7,8 +7,8 @@ import subprocess
 import h5py
 
 from harness import exports
-from harness.archives import faults, manifest, volumes
-from harness.histories import save
+from harness.archives import faults, finished_volumes, manifest
+from harness.client import decision
 from harness.waiting import PATIENCE_S, eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 from test_freed_log import await_freed
@@ -34,20 +34,26 @@ def triggers_in(volume):
 def test_an_export_names_a_volume_that_leaves_and_takes_one_that_returns(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     away = pair[1].rename(cluster.root / "away")
-    for key in ("early", "middle", "late"):
-        save(cluster, key, 3)
+
+    def save(key):
+        """At once, since age cuts no more volumes while eight wait."""
+        assert cluster.results(*(decision(f"{key}{n}", modules="all") for n in range(3))) == ["saved"] * 3
+
+    for key in ("early", "middle"):
+        save(key)
         waiting = cluster.status()["archive"]["waiting_volumes"]
         eventually(lambda: cluster.status()["archive"]["waiting_volumes"] > waiting + 1, "later volumes")
+    save("late")
     cluster.stop_run()
     records = exports.comparable(cluster.objects("get", "1-9"))
     held = {name: held_after_counting(cluster, name, "--layout", name) for name in ("groups", "tables")}
     away.rename(pair[1])
     wait_until_archived(cluster)
     await_freed(cluster, pair[0], 1)
-    whole = [each for folder in pair for each in volumes(folder) if each.suffix != ".partial"]
-    # A volume closes after the next has opened, so the empty one before may have these records' pages too.
-    third, sixth = (max(manifest(each)["volume"] for each in whole if n in triggers_in(each)) for n in (3, 6))
-    middle = [each for each in whole if third < manifest(each)["volume"] <= sixth]
+    whole = [each for folder in pair for each in finished_volumes(folder)]
+    # A volume closes after the next has opened, so the empty ones beside it may have its records' pages too.
+    early, late = (max(manifest(each)["volume"] for each in whole if n in triggers_in(each)) for n in (3, 7))
+    middle = [each for each in whole if early < manifest(each)["volume"] < late]
     first, last = (manifest(each)["volume"] for each in (middle[0], middle[-1]))
     named = f"volume {first} is" if first == last else f"volumes {first}-{last} are"
     tape = {each: each.rename(cluster.root / f"tape-{n}") for n, each in enumerate(middle)}

@@ -10,7 +10,7 @@ import pytest
 
 from checker.detector import MS
 from harness import blobs
-from harness.archives import archive, folders, manifest, volumes
+from harness.archives import archive, finished_volumes, folders, records_in, volumes
 from harness.exports import exported, listed_files, manifest_file
 from harness.exports import manifest as export_manifest
 from harness.histories import SMALL, back_up_all, restore, save, take_run
@@ -111,7 +111,9 @@ def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away
 ):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early", 2)
-    eventually(lambda: list(pair[0].glob("*/volume-*[0-9a-f]/manifest.json")), "a first volume")
+    eventually(lambda: records_in(finished_volumes(pair[0])) == 2, "volumes with both records")
+    # Neighbours share pages, but these were finished before there was a page with a later record.
+    early = finished_volumes(pair[0])
     save(cluster, "late", 2)
     cluster.stop_run()
     take_run(cluster, "next")
@@ -119,11 +121,9 @@ def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away
     wait_until_archived(cluster, 2)
     await_freed(cluster, pair[0], 2)
     everything = names(pluck.Archive(pair[0]).records(None))
-    # The last volume may have no record.
-    from_last_record_on = [each for each in volumes(pair[0]) if manifest(each)["triggers"]["end"] > 4]
-    with on_tape(pair, from_last_record_on):
+    with on_tape(pair, [each for each in finished_volumes(pair[0]) if each > early[-1]]):
         left = [(each["run"], each["trigger"]) for each in cluster.objects("list", "--all-runs", expect=1)]
-        assert left[-12:] == everything[-12:]
+        assert left == everything[:2] + everything[-12:]
         for reader in (pluck.Cluster(cluster.config), pluck.Archive(pair[0])):
             given = []
             with pytest.raises(pluck.PluckError, match="run 1"):

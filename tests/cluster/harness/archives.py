@@ -47,8 +47,16 @@ def volumes(folder, run=1):
     return sorted((folder / f"run-{run:06}").iterdir())
 
 
+def finished_volumes(folder, run=1):
+    return sorted(each for each in folder.glob(f"run-{run:06}/volume-*") if not each.suffix)
+
+
 def manifest(volume):
     return json.loads((volume / "manifest.json").read_text())
+
+
+def records_in(some_volumes):
+    return sum(manifest(volume)["records"] for volume in some_volumes)
 
 
 def blobs_in(folder, run=1):
