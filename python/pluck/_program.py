@@ -26,7 +26,8 @@ def objects_from(*arguments: str, given: str = "") -> Iterator[dict[str, Any]]:
         feed, errors = stack.enter_context(TemporaryFile()), stack.enter_context(TemporaryFile())
         feed.write(given.encode())
         feed.seek(0)
-        command = [str(_program()), *arguments, "--json"]
+        # The program goes on when its reader ends, so the kernel must end it if this process is killed.
+        command = ["/usr/bin/setpriv", "--pdeathsig", "TERM", str(_program()), *arguments, "--json"]
         process = stack.enter_context(
             subprocess.Popen(command, stdin=feed, stdout=subprocess.PIPE, stderr=errors)
         )

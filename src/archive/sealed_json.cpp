@@ -3,14 +3,12 @@
 #include <absl/strings/numbers.h>
 
 #include "archive/volume_file.h"
+#include "output/shallow_json.h"
 
 namespace pluck {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-/// Printing takes the stack for each level.
-constexpr int most_levels = 16;
 
 std::string seal_of(const Json& object) {
   const std::string text = json_text(object);
@@ -29,9 +27,7 @@ std::string sealed_text(uint32_t format, const Json& members) {
 Result<> read_sealed(std::string_view text, uint32_t newest_format,
                      absl::FunctionRef<Result<>(const Json&)> read) {
   try {
-    Json object = Json::parse(text, [](int level, Json::parse_event_t /*event*/, Json& /*value*/) {
-      return level < most_levels ? true : throw std::invalid_argument("it is nested too deeply");
-    });
+    Json object = parse_shallow_json(text);
     const std::string seal = object.at("crc64");
     object.erase("crc64");
     if (seal != seal_of(object)) {

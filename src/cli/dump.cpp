@@ -4,8 +4,6 @@
 #include "cli/playing.h"
 #include "cli/read_options.h"
 #include "format/codec.h"
-#include "log/hole.h"
-#include "log/selection.h"
 
 namespace pluck {
 namespace {
@@ -23,8 +21,7 @@ Result<> dump(const Config& config, const DumpOptions& options) {
   // So the same command with the same --at is a retry, and any other is no conflict.
   decision.key = options.key.value_or(
       fmt::format("dump-{:08x}", static_cast<uint32_t>(checksum(encode(decision).view()))));
-  PLUCK_TRY(check_decision(decision));
-  PLUCK_TRY(check_selector(decision.selector, settings_of(config)));
+  PLUCK_TRY(check_given_decision(decision, config));
   bool is_refused = false;
   const auto play = [&](const PlayOptions& watched) {
     return play_one(config, watched, decision).map([&](const EventCounts& counts) {

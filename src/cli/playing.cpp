@@ -6,6 +6,9 @@
 #include <csignal>
 
 #include "cli/read_options.h"
+#include "log/hole.h"
+#include "log/run_comment.h"
+#include "log/selection.h"
 #include "records/query_text.h"
 
 namespace pluck {
@@ -82,6 +85,13 @@ void add_selector(CLI::App& command, Selector& selector) {
                         [&](uint32_t count) { selector = SequentialModules{count}; })
       ->type_name("K")
       ->excludes(random->type_name("K")->excludes(modules), modules->type_name("MODULES"));
+}
+
+Result<> check_given_decision(const Decision& decision, const Config& config) {
+  PLUCK_TRY(check_decision(decision));
+  PLUCK_TRY(check_is_text("the key", decision.key));
+  PLUCK_TRY(check_is_text("the type", decision.type));
+  return check_selector(decision.selector, settings_of(config));
 }
 
 std::function<bool()> watch_for_interrupt() {

@@ -9,6 +9,9 @@ namespace pluck {
 /// --modules, --random and --sequential
 void add_selector(CLI::App& command, Selector& selector);
 
+/// Holds a decision that was made from arguments to the rules for a line of JSON.
+Result<> check_given_decision(const Decision& decision, const Config& config);
+
 /// The function says whether SIGINT or SIGTERM has come. A second signal ends the process at once.
 std::function<bool()> watch_for_interrupt();
 

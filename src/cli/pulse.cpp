@@ -4,8 +4,6 @@
 #include <random>
 
 #include "cli/playing.h"
-#include "log/hole.h"
-#include "log/selection.h"
 
 namespace pluck {
 namespace {
@@ -17,8 +15,7 @@ Result<> pulse(const Config& config, Pulses pulses) {
   pulses.seed = std::uniform_int_distribution<uint64_t>()(device);
   pulses.model.key = fmt::format("pulse-{:08x}-", device());
   pulses.model.t = detector_now(config.links.clock_offset);
-  PLUCK_TRY(check_decision(pulses.model));
-  PLUCK_TRY(check_selector(pulses.model.selector, settings_of(config)));
+  PLUCK_TRY(check_given_decision(pulses.model, config));
   pulses.is_stopped = watch_for_interrupt();
   return watch_playing({.is_interrupted = pulses.is_stopped},
                        [&](const PlayOptions& options) { return play_pulses(config, options, pulses); });

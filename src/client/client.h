@@ -37,6 +37,8 @@ class Client final : public Reader {
   /// for as long as there is a leader.
   Result<> stop_run();
   Result<> command(Action action);
+  /// Fails if no leader answers, and otherwise holds what the leader said.
+  Result<Result<>> await_answer(Action action);
   /// Includes everything that any client has been told so far. While the log's end is unknown, it warns and
   /// gives the newest page that is left, with every run stopped.
   Result<Head> head();
@@ -77,8 +79,6 @@ class Client final : public Reader {
   Client(const Config& config, Duration patience, std::unique_ptr<SocketWorld> world);
   Session& session();
   Result<> await_leader(const std::function<bool()>& answered, bool may_take_long = false);
-  /// Fails if no leader answers, and otherwise holds what the leader said.
-  Result<Result<>> await_answer(Action action);
   Result<Head> ask_head(bool wants_new_page);
   BlobSource* storage_nodes() override { return &salvaged_reads_; }
   LastingReads& reads();

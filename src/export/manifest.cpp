@@ -9,6 +9,7 @@
 #include "export/files.h"
 #include "output/json.h"
 #include "output/losses_json.h"
+#include "output/shallow_json.h"
 
 namespace pluck {
 namespace {
@@ -225,10 +226,10 @@ Result<Manifest> load_manifest(const std::filesystem::path& folder, RunNumber ru
                    manifest_name(run), std::strerror(errno));
   }
   try {
-    return from_json(Json::parse(file)).map_error([&](const Error& error) {
+    return from_json(parse_shallow_json(file)).map_error([&](const Error& error) {
       return failure("cannot use {}: {}", path.native(), error.message).value();
     });
-  } catch (const Json::exception& error) {
+  } catch (const std::exception& error) {
     return failure("{} is damaged: {}", path.native(), error.what());
   }
 }

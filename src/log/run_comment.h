@@ -6,7 +6,8 @@
 
 namespace pluck {
 
-/// A comment must come back unchanged from JSON, HDF5 and Python.
+/// Whether it comes back unchanged from JSON, HDF5 and Python.
+Result<> check_is_text(std::string_view what, const std::string& text);
 Result<> check_comment(const std::string& comment);
 
 }  // namespace pluck

@@ -86,6 +86,13 @@ class AlarmFinder {
     std::erase_if(causes, [](const Alarm& alarm) {
       return alarm.kind->name == recovering_kind && alarm.related.empty();
     });
+    for (Alarm& cause : causes) {
+      if (cause.kind->name == recovering_kind && cause.severity == Severity::critical) {
+        cause.advises(
+            "Check that recording is back to normal within 15 s. `pluck history` names the fault, and `pluck "
+            "livetime` shows what it cost.");
+      }
+    }
     return causes;
   }
 

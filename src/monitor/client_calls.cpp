@@ -227,7 +227,11 @@ Result<ClientJob> prepare_control(Parameters& parameters) {
       return failure("the command was held up for over {} s, and has not been carried out",
                      seconds(command_lifetime));
     }
-    return client.command(action).map([] { return Json::object(); });
+    const Result<Result<>> answer = client.await_answer(action);
+    if (!answer) {
+      return Json{{"error", answer.error().message}, {"is_in_doubt", true}};
+    }
+    return answer->map([] { return Json::object(); });
   };
 }
 

@@ -3,6 +3,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "net/strangers.h"
+
 namespace pluck {
 namespace {
 
@@ -61,7 +63,7 @@ HttpServer::HttpServer(asio::io_context& io, Tcp::acceptor acceptor, Handler han
 Async<> HttpServer::keep_accepting(Tcp::acceptor acceptor) {
   while (true) {
     Tcp::socket socket = co_await accept_next(acceptor);
-    if (sockets_.size() >= max_connections) {
+    if (sockets_.size() >= std::min(max_connections, room_for_strangers())) {
       hang_up(*sockets_.front());
       sockets_.pop_front();
     }

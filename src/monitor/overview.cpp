@@ -38,11 +38,15 @@ Json leader_json(const ClusterStatus& status, const Config& config) {
           {"dead_s", seconds(status.trigger->dead_time)}};
 }
 
+/// Of a time in which no leader was heard, a rate is known only if a standby has counted something.
 Json activity_json(const Activity& activity) {
   const std::optional<double> dead = activity.dead_ratio();
-  return {{"accepted_hz", rounded(activity.rate(activity.counts.accepted))},
-          {"saved_hz", rounded(activity.rate(activity.counts.saved))},
-          {"refused_hz", rounded(activity.rate(activity.counts.refused))},
+  const auto rate = [&](uint64_t count) {
+    return dead || count > 0 ? Json(rounded(activity.rate(count))) : Json();
+  };
+  return {{"accepted_hz", rate(activity.counts.accepted)},
+          {"saved_hz", rate(activity.counts.saved)},
+          {"refused_hz", rate(activity.counts.refused)},
           {"dead_ratio", dead ? Json(rounded(*dead)) : Json()}};
 }
 

@@ -86,8 +86,8 @@ Result<> search_run(Client& client, RunNumber number, const Search& search, Inst
       break;
     }
   }
-  if (const std::string lost = losses.in_words(); !lost.empty()) {
-    result.lacks.push_back(fmt::format("run {} has lost {}", number, lost));
+  if (const Result<> whole = check_whole(*run, losses); !whole) {
+    result.lacks.push_back(whole.error().message);
   }
   return {};
 }

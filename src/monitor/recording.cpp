@@ -30,13 +30,18 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
     return {unknown, "The run is running, but only the monitor node could tell at what rate"};
   }
   const RecentRefusals refusals = RecentRefusals(status, config).while_running();
+  const RunCounts& counts = log_state(status)->counts;
+  // A lone trigger that came since the last poll is merely on its way.
+  const bool do_some_wait =
+      counts.accepted > counts.saved + (find_trend(status, config, unaccepted_metric) == 0 ? 1 : 0);
+  const bool is_usual = counts.saved > 0 && !do_some_wait && !refusals.matter() &&
+                        lull < find_trend(status, config, usual_lull_metric);
   const double saved_hz = find_trend(status, config, saved_rate_metric).value_or(0);
-  if (saved_hz == 0 || *lull >= seconds(longest_unremarked_lull)) {
-    const RunCounts& counts = log_state(status)->counts;
+  if (!is_usual && (saved_hz == 0 || *lull >= seconds(longest_unremarked_lull))) {
     std::string why = "no decisions are coming";
     if (refusals.matter()) {
       why = refusals.in_words();
-    } else if (counts.accepted > counts.saved) {
+    } else if (do_some_wait) {
       why = "accepted triggers wait to be saved";
     }
     return {nothing,

@@ -46,7 +46,7 @@ std::optional<HttpResponse> find_asset(const std::string& path) {
 Async<HttpResponse> run_job(const Config& config, ClientJob job) {
   const Result<Json> result =
       Client::connect(config, leader_patience).and_then([&](const auto& client) { return job(*client); });
-  co_return result ? json_response(*result) : refusal(result.error());
+  co_return result ? json_response(*result, result->contains("error") ? 409 : 200) : refusal(result.error());
 }
 
 }  // namespace

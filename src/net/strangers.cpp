@@ -11,13 +11,13 @@ constexpr rlim_t max_strangers = 8192;
 /// They get one in this many of the descriptors.
 constexpr rlim_t descriptor_share = 4;
 
+}  // namespace
+
 size_t room_for_strangers() {
   rlimit limit{};
   PLUCK_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
   return std::clamp<rlim_t>(limit.rlim_cur / descriptor_share, 1, max_strangers);
 }
-
-}  // namespace
 
 std::optional<asio::ip::address> Strangers::make_room() {
   std::optional<asio::ip::address> origin;

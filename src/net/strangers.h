@@ -8,6 +8,9 @@
 
 namespace pluck {
 
+/// How many connections a port may keep open for those who have shown no credentials.
+size_t room_for_strangers();
+
 /// Accepted connections that have not yet proved the secret.
 ///
 /// Anybody can open them, so they must neither use up the process's descriptors nor keep out a peer. They get

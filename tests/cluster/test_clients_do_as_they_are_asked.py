@@ -14,7 +14,6 @@ from harness.waiting import eventually, now
 from test_python import PACKAGE_PATH
 
 
-@open_bug(979, "Python's pulse() outlives its caller")
 def test_a_python_pulse_ends_with_its_program(running):
     cluster = running(**SMALL)
     env = {"PYTHONPATH": PACKAGE_PATH, "PLUCK_CONFIG": cluster.config, "PLUCK_TEST": cluster.root}
@@ -22,8 +21,7 @@ def test_a_python_pulse_ends_with_its_program(running):
     eventually(lambda: cluster.status()["saved"], "a pulse")
     script.terminate()
     script.wait()
-    with known_bug():
-        eventually(lambda: all(map(is_server, cluster.processes())), "the pulser to end", cluster.allow(5))
+    eventually(lambda: all(map(is_server, cluster.processes())), "the pulser to end", cluster.allow(5))
 
 
 @open_bug(980, "a piped line that is due waits behind later ones")

@@ -44,7 +44,6 @@ def with_the_usual_stack_and_no_core():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
-@open_bug(967, "a deeply nested manifest crashes `export`")
 def test_export_refuses_a_deeply_nested_manifest(running):
     cluster = running(**SMALL)
     save(cluster, "key", 1)
@@ -52,11 +51,9 @@ def test_export_refuses_a_deeply_nested_manifest(running):
     cluster.pluck("export", "--run", 1, "out")
     manifest, depth = cluster.root / "out" / "run000001_manifest.json", 200_000
     manifest.write_text(manifest.read_text().rstrip()[:-1] + ',"more":' + "[" * depth + "]" * depth + "}")
-    with known_bug():
-        cluster.pluck("export", "--run", 1, "out", expect=None, preexec_fn=with_the_usual_stack_and_no_core)
+    cluster.pluck("export", "--run", 1, "out", expect=None, preexec_fn=with_the_usual_stack_and_no_core)
 
 
-@open_bug(981, "a key that is not UTF-8 reads back as another")
 def test_the_listed_decision_of_any_key_makes_no_second_record(running):
     cluster = running(detector=Detector(modules=2, buffer_s=60))
     cluster.note = lambda text: None  # The log of commands is UTF-8.
@@ -68,8 +65,7 @@ def test_the_listed_decision_of_any_key_makes_no_second_record(running):
     (listed,) = cluster.objects("list", "--decisions")
     cluster.client([listed["decision"]]).transcript()
     records = cluster.objects("list")
-    with known_bug():
-        assert len(records) == 1
+    assert len(records) == 1
 
 
 @open_bug(983, "`submit` exits with 0 though added lines were not sent")

@@ -50,15 +50,13 @@ def test_status_answers_beside_more_clients_than_the_leader_has_descriptors(runn
             assert_all_answer(cluster)
 
 
-@open_bug(966, "idle web connections silence the monitor")
 def test_the_monitor_answers_beside_idle_web_connections(running, cleanup):
     cluster = with_few_descriptors(running, "monitor")
     address = Site(cluster).address
     for _ in range(4):
         for _ in range(OPEN_FILES):
             cleanup.enter_context(socket.create_connection(address))
-        with known_bug():
-            assert_all_answer(cluster)
+        assert_all_answer(cluster)
 
 
 @pytest.mark.heavy

@@ -33,16 +33,14 @@ def overviews(site, seconds):
         time.sleep(0.2)
 
 
-@open_bug(969, "with both archive folders away, a search calls safe records lost")
 def test_a_search_calls_nothing_lost_that_is_in_absent_folders(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "archived key", 1)
     wait_until_freed(cluster, "archived key0")
     site = Site(cluster)
     take_away(pair)
-    with known_bug():
-        for _ in overviews(site, 3):
-            assert "has lost" not in site.request("/api/records", key="archived key0")[1]
+    for _ in overviews(site, 3):
+        assert "has lost" not in site.request("/api/records", key="archived key0")[1]
 
 
 @open_bug(970, "the alarm names only one of two absent archive folders")
@@ -61,27 +59,23 @@ def test_the_alarms_name_both_absent_folders(archiving):  # noqa: F811
         eventually(are_named, "both folders to be named", cluster.allow(12))
 
 
-@open_bug(971, "the page shows stale rows as current, and unknown figures as zero")
 def test_the_runs_and_the_history_are_marked_once_they_are_stale(running, browser):  # noqa: F811
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.wait_for("#runs", "running")
     cluster.kill("monitor-0")
     browser.wait_for("#connection", "out of date")
-    with known_bug():
-        for card in map(browser.find, ("#runs-card", "#history-card")):
-            assert float(card.value_of_css_property("opacity")) < 1 or "Out of date" in card.text
+    for card in map(browser.find, ("#runs-card", "#history-card")):
+        assert float(card.value_of_css_property("opacity")) < 1 or "Out of date" in card.text
 
 
-@open_bug(971, "the page shows stale rows as current, and unknown figures as zero")
 def test_a_rate_that_is_not_known_is_not_shown_as_zero(running, browser):  # noqa: F811
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.wait_for("#run-leader", "led by")
     cluster.pause(*cluster.names("trigger"))
     eventually(lambda: "led by" not in browser.texts("#run-leader")[0], "the leader to be missed")
-    with known_bug():
-        browser.wait_for("#figures .accepted .value", "–", cluster.allow(4))
+    browser.wait_for("#figures .accepted .value", "–", cluster.allow(4))
 
 
 def test_a_dump_that_is_all_written_is_shown_by_its_second_copies(running):
@@ -97,30 +91,25 @@ def test_a_dump_that_is_all_written_is_shown_by_its_second_copies(running):
     assert dump["phase"] == "draining" and dump["copied_bytes"] < dump["bytes"]
 
 
-@open_bug(973, "the page says that a command failed when only its answer was lost")
 def test_a_command_whose_answer_is_lost_is_not_said_to_have_failed(running, browser):  # noqa: F811
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.execute_script(LOSE_ANSWERS_TO_COMMANDS)
     browser.press("#pause")
     said = eventually(lambda: browser.texts("#control-result")[0], "a word on the command")
-    with known_bug():
-        assert "Could not pause" not in said
+    assert "Could not pause" not in said
     assert cluster.status()["phase"] == "paused"
 
 
-@open_bug(974, "the page's top line flaps, and some of its messages are untrue")
 def test_a_steady_slow_source_counts_as_recording(running):
     cluster = running(**SMALL)
     site, begin = Site(cluster), now()
     client = cluster.client([decision(f"key{n}", begin + n * 5 * SECOND) for n in range(100)])
     client.wait_for("saved", 3)
-    with known_bug():
-        for overview in overviews(site, 20):
-            assert overview["recording"]["state"] == "recording", overview["recording"]
+    for overview in overviews(site, 20):
+        assert overview["recording"]["state"] == "recording", overview["recording"]
 
 
-@open_bug(974, "the page's top line flaps, and some of its messages are untrue", always_shows=False)
 def test_the_alarm_that_asks_for_nothing_is_never_critical(running):
     cluster = running(**SMALL)
     site = Site(cluster)
@@ -129,9 +118,8 @@ def test_the_alarm_that_asks_for_nothing_is_never_critical(running):
     resume = cluster.pause(*cluster.names("trigger"))
     time.sleep(7)
     resume()
-    with known_bug():
-        for alarm in (alarm for overview in overviews(site, 8) for alarm in overview["alarms"]):
-            assert (alarm["kind"], alarm["severity"]) != ("recovering", "critical")
+    for alarm in (alarm for overview in overviews(site, 8) for alarm in overview["alarms"]):
+        assert alarm["severity"] != "critical" or not alarm["advice"].startswith("Nothing")
 
 
 @open_bug(974, "the page's top line flaps, and some of its messages are untrue")

@@ -3,6 +3,8 @@
 const overviewLimitMs = 3000;
 
 export class Unauthorized extends Error {}
+/** A command was sent, and no verdict on it came back. */
+export class InDoubt extends Error {}
 
 /** @param {string} token */
 export function useToken(token) {
@@ -31,12 +33,15 @@ export function messageOf(error) {
 async function call(path, parameters, options = {}) {
   const query = Object.entries(parameters).map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   const headers = {Authorization: `Bearer ${sessionStorage.getItem('token')}`};
-  const response = await fetch(`api/${path}?${query.join('&')}`, {...options, headers}).catch(() => {
-    throw new Error('the monitor node does not answer');
-  });
-  const body = await response.json();
+  const fail = () => {
+    throw options.method === 'POST' ?
+        new InDoubt('it is not known whether the command took effect: the monitor node does not answer') :
+        new Error('the monitor node does not answer');
+  };
+  const response = await fetch(`api/${path}?${query.join('&')}`, {...options, headers}).catch(fail);
+  const body = await response.json().catch(fail);
   if (!response.ok) {
-    throw response.status === 401 ? new Unauthorized(body.error) : new Error(body.error);
+    throw new (response.status === 401 ? Unauthorized : body.is_in_doubt ? InDoubt : Error)(body.error);
   }
   return body;
 }

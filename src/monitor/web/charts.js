@@ -73,7 +73,8 @@ function showRates(history) {
   const oldest = history.length > 0 ? history[0].age_s : 0;
   const span = [60, 120].find((seconds) => seconds >= oldest) || 300;
   const points = history.filter((point) => point.age_s <= span);
-  const top = roundUp(Math.max(2, ...points.flatMap((p) => [p.accepted_hz, p.saved_hz, p.refused_hz])));
+  const top =
+      roundUp(Math.max(2, ...points.flatMap((p) => [p.accepted_hz, p.saved_hz, p.refused_hz].map(Number))));
   const xs = points.map((point) => 1 - point.age_s / span);
 
   const frame = new Frame('rates', (y) => rate(y * top));
@@ -87,7 +88,17 @@ function showRates(history) {
     }
   });
   for (const name of /** @type {const} */ (['refused', 'accepted', 'saved'])) {
-    frame.line(points.map((point, i) => [xs[i], point[`${name}_hz`] / top]), name);
+    /** @type {number[][][]} The line is broken where the rate is not known. */
+    const pieces = [[]];
+    points.forEach((point, i) => {
+      const value = point[`${name}_hz`];
+      if (value === null) {
+        pieces.unshift([]);
+      } else {
+        pieces[0].push([xs[i], value / top]);
+      }
+    });
+    pieces.filter((piece) => piece.length > 0).forEach((piece) => frame.line(piece, name));
   }
 }
 

@@ -1,5 +1,5 @@
 // The state of the run, and the buttons that change it.
-import {controlRun, messageOf} from './api.js';
+import {controlRun, InDoubt, messageOf} from './api.js';
 import {find, part, setText} from './dom.js';
 import {count} from './format.js';
 
@@ -57,9 +57,12 @@ async function press(action) {
   try {
     await controlRun(action, action === 'start' ? run.next : run.number);
   } catch (error) {
-    showResult(`Could not ${action} the run: ${messageOf(error)}`);
+    showResult(`${
+        error instanceof InDoubt ? `Asked to ${action} the run, but` :
+                                   `Could not ${action} the run:`} ${messageOf(error)}`);
   }
   underWay = '';
+  showProgress();
 }
 
 /** @param {Overview} overview */

@@ -54,11 +54,20 @@ async function load(last) {
 
 /** @param {Overview} overview */
 export function followRuns({run}) {
-  if (!run || run.number === 0) {
+  if (!run) {
+    loadedFor = '';
+    setText('runs-state', 'Out of date: the state of the latest run is not known');
     return;
   }
+  // The cluster may have begun anew, or gone back to a backup.
+  if (loadedFor === '' || known.has(run.number + 1)) {
+    known.clear();
+    firstListed = Infinity;
+    setText('runs-state', '');
+  }
   const state = `${run.number} ${run.phase}`;
-  if (!isLoading && (state !== loadedFor || (performance.now() > loadAt && !document.hidden))) {
+  if (run.number > 0 && !isLoading &&
+      (state !== loadedFor || (performance.now() > loadAt && !document.hidden))) {
     loadedFor = state;
     load(run.number);
   }

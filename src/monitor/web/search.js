@@ -59,11 +59,12 @@ function rowOf(record) {
 
 /**
  * @param {SearchResult} result
- * @param {string|number|undefined} run
+ * @param {Record<string, string|number>} filters
  */
-function summarise({records, before, before_run: lastRun, lost}, run) {
-  const found = records.length === 0 ? 'No record found' : `${records.length} found`;
-  const whole = run ? ` in run ${run}` : ' in all runs';
+function summarise({records, before, before_run: lastRun, lost}, filters) {
+  const age = filters.before ? ' older' : '';
+  const found = records.length === 0 ? `No${age} record found` : `${records.length}${age} found`;
+  const whole = lost ? '' : filters.run ? ` in run ${filters.run}` : ' in all runs';
   const reach = before === null ? whole : `, back to trigger ${count(before)} of run ${lastRun}`;
   return `${found}${reach}.${lost && ` But ${lost}.`}`;
 }
@@ -80,7 +81,7 @@ async function search(filters) {
   let summary;
   try {
     result = await findRecords(filters, underWay.signal);
-    summary = summarise(result, filters.run);
+    summary = summarise(result, filters);
   } catch (error) {
     summary = `The search failed: ${messageOf(error)}`;
   }

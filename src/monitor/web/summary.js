@@ -59,9 +59,17 @@ function figure(name, value, detail, tone = '') {
       ...detail.split('\n').map((text) => element('dd', 'quiet', text)));
 }
 
+/**
+ * @param {(value: number) => string} inWords
+ * @param {number|null} value
+ */
+function known(inWords, value) {
+  return value === null ? unknown : inWords(value);
+}
+
 /** @param {number|null} limit */
 function under(limit) {
-  return limit === null ? unknown : `< ${duration(limit)}`;
+  return known((seconds) => `< ${duration(seconds)}`, limit);
 }
 
 /** @param {Recent} recent */
@@ -77,7 +85,7 @@ function waitFigure({wait_p50_s: median, wait_p99_s: slowest}) {
  */
 function deadTimeFigure({dead_ratio: dead, length_s: length}, leader) {
   return figure(
-      `Dead time, last ${Math.min(10, Math.round(length))} s`, dead === null ? unknown : percent(dead),
+      `Dead time, last ${Math.min(10, Math.round(length))} s`, known(percent, dead),
       leader ? `${duration(leader.dead_s)} under this leader` : '', dead ? 'dead' : '');
 }
 
@@ -118,22 +126,24 @@ function dumpFigure(dump) {
 export function showFigures(
     {run, leader, recent, history, disks, archive, refusals, dumps, dump_room: room}) {
   const now = history[history.length - 1] || recent;
+  const isHeard = now.dead_ratio !== null;
   /** @param {'accepted'|'saved'|'refused'} name */
   const total = (name) => run ? `${count(run[name])} in this run` : '';
   const gaps = run && run.incomplete > 0 ? `, ${count(run.incomplete)} with gaps` : '';
   const reasons = refusals.map((one) => `${count(one.count)} ${one.reason} in 10 s`);
   setChildren(part('figures'), [
-    figure('Accepted', rate(now.accepted_hz), total('accepted'), 'accepted'),
-    figure('Saved', rate(now.saved_hz), total('saved') + gaps, 'saved'),
+    figure('Accepted', known(rate, now.accepted_hz), total('accepted'), 'accepted'),
+    figure('Saved', known(rate, now.saved_hz), total('saved') + gaps, 'saved'),
     figure(
-        'Refused', rate(now.refused_hz), [...reasons, total('refused')].join('\n'),
+        'Refused', known(rate, now.refused_hz), [...reasons, total('refused')].join('\n'),
         reasons.length > 0 ? 'refused' : ''),
     waitFigure(recent),
-    deadTimeFigure(recent, leader),
+    deadTimeFigure({...recent, dead_ratio: isHeard ? recent.dead_ratio : null}, leader),
     figure(
-        'Fetched', `${bytes(recent.bytes_per_s)}/s`, leader ? `backlog ${bytes(leader.backlog_bytes)}` : ''),
+        'Fetched', isHeard ? `${bytes(recent.bytes_per_s)}/s` : unknown,
+        leader ? `backlog ${bytes(leader.backlog_bytes)}` : ''),
     diskFigure(disks, room),
-    ...archiveFigures(archive),
+    ...run ? archiveFigures(archive) : [figure('Archive and dumps', unknown, 'not known')],
     ...dumps.map(dumpFigure),
   ]);
 }

@@ -6,9 +6,9 @@ type DetectorTime = string;
 type Span = [number, number];
 
 interface Rates {
-  accepted_hz: number;
-  saved_hz: number;
-  refused_hz: number;
+  accepted_hz: number|null;
+  saved_hz: number|null;
+  refused_hz: number|null;
   dead_ratio: number|null;
 }
 

@@ -154,6 +154,8 @@ TEST_F(Alarms, TheBacklogThatAFaultLeavesIsBlamedOnTheRateOnlyIfItLasts) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "+busy")));
   report_of("builder-0") = report;
   EXPECT_THAT(alarms(), ElementsAre(alarm("recovering", "+busy")));
+  EXPECT_EQ(find_alarms(status, config)[0].severity, Severity::critical);
+  EXPECT_THAT(advice(), StartsWith("Check that recording"));
   poll_for(Aftermath::length + 1s);
   EXPECT_THAT(alarms(), ElementsAre(StartsWith("busy")));
   leader().busy.reset();
