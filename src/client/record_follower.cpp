@@ -215,6 +215,10 @@ Result<std::vector<Record>> RecordFollower::look_up_some(SavingOrder& order) {
 }
 
 Result<> RecordFollower::read_samples(std::span<const Record> records, SampleSink& sink) {
+  if (const Result<> stored = check_not_released(run_); !stored) {
+    note_lack(stored);
+    return {};
+  }
   Losses losses;
   Result<> result = samples_.read(run_, records, sink, losses);
   note_lack(check_whole(run_, losses));

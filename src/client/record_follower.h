@@ -32,7 +32,8 @@ class RecordFollower {
   Result<std::vector<Record>> next();
   /// Of the records that next() gave last.
   const RunInfo& run() const { return run_; }
-  /// For some or all of those. Samples of lost packs are listed as missing.
+  /// For some or all of those. Samples of lost packs are listed as missing. Of a run that was released or
+  /// has no volume in place it gives nothing, which is a lack as in next().
   Result<> read_samples(std::span<const Record> records, SampleSink& sink);
 
  private:

@@ -199,16 +199,19 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   PLUCK_TRY(client);
   ExportFile file = task.file;
   file.first_trigger = from;
-  const RecordQuery query = query_of(task.with(file));
+  RecordQuery query = query_of(task.with(file));
+  query.unsaved = RecordQuery::Unsaved::include;
   file.first_trigger = task.file.first_trigger;
   file.records = 0;
   uint64_t in_listed_range = 0;
   bool has_dump = false;
   const auto count = [&](const Record& record) {
     has_dump = has_dump || record.is_dump();
-    file.first_trigger = std::min(file.first_trigger, record.number());
-    ++file.records;
-    in_listed_range += record.number() >= task.file.first_trigger ? 1 : 0;
+    if (record.saved) {
+      file.first_trigger = std::min(file.first_trigger, record.number());
+      ++file.records;
+      in_listed_range += record.number() >= task.file.first_trigger ? 1 : 0;
+    }
     return Result<>();
   };
   Losses now;

@@ -148,7 +148,8 @@ FollowStream::FollowStream(std::shared_ptr<ReadTarget> target, RecordQuery query
           or_raise(RecordFollower::open(*client_, for_stream(std::move(query), {with_samples}), options))) {}
 
 std::vector<StreamedRecord> FollowStream::next_batch() {
-  std::vector<Record> records;
+  const ReadSamples read = std::bind_front(&RecordFollower::read_samples, &follower_);
+  std::vector<StreamedRecord> records;
   while (records.empty()) {
     if (waiting_.empty()) {
       std::ranges::move(or_raise(follower_.next()), std::back_inserter(waiting_));
@@ -161,10 +162,9 @@ std::vector<StreamedRecord> FollowStream::next_batch() {
     for (; batch.has_room() && !waiting_.empty(); waiting_.pop_front()) {
       batch.add(std::move(waiting_.front()));
     }
-    records = batch.take();
+    records = as_streamed(batch.take(), detector(), with_samples_ ? read : nullptr);
   }
-  const ReadSamples read = std::bind_front(&RecordFollower::read_samples, &follower_);
-  return as_streamed(std::move(records), detector(), with_samples_ ? read : nullptr);
+  return records;
 }
 
 }  // namespace pluck

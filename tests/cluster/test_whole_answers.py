@@ -11,9 +11,10 @@ import pytest
 from checker.detector import MS
 from harness import blobs
 from harness.archives import archive, finished_volumes, folders, records_in, volumes
+from harness.client import decision
 from harness.exports import exported, listed_files, manifest_file
 from harness.exports import manifest as export_manifest
-from harness.histories import SMALL, back_up_all, restore, save, take_run
+from harness.histories import SMALL, back_up_all, release, restore, save, take_run
 from harness.waiting import eventually, now
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 from test_freed_log import await_freed
@@ -214,3 +215,43 @@ def test_a_dump_that_reaches_the_archive_after_an_export_gets_its_own_file(archi
     wait_until_archived(cluster)
     assert "lost" not in cluster.objects(*command)[0]
     assert spans(folder) == [(1, 1), (3, 3), (2, 2)] and triggers(exported(folder)) == [1, 3, 2]
+
+
+@pytest.mark.parametrize("how", ["released", "on tape"])
+def test_a_follower_of_samples_passes_a_run_that_has_only_its_log_left(running, pluck, how):  # noqa: F811
+    cluster = running(**SMALL)
+    save(cluster, "first", 2)
+    cluster.stop_run()
+    take_run(cluster, "second")
+    take_run(cluster, "third")
+    pair = folders(cluster)
+    if how == "released":
+        release(cluster, 2)
+    else:
+        archive(cluster, pair, run=2)
+    given = []
+    with on_tape(pair, finished_volumes(pair[0], 2)), pytest.raises(pluck.PluckError, match="run 2"):
+        given.extend(each.record.run for each in pluck.Cluster(cluster.config).follow_waveforms(1))
+    assert given == [1] * 2 + [3] * 12
+
+
+def test_no_file_grows_over_an_unsaved_dump_when_earlier_volumes_return(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES, **PATIENT)
+    folder = cluster.root / "out"
+    command = "export", "--archive", pair[0], "--run", 1, folder
+    save(cluster, "early", 1)
+    eventually(lambda: records_in(finished_volumes(pair[0])), "a volume with that record")
+    early = finished_volumes(pair[0])
+    cluster.pluck("dump", "--before", 0, "--after", 10, "--modules", "2-3", "--no-wait")
+    resume = cluster.pause("readout-1")
+    assert cluster.results(decision("after")) == ["saved"]
+    eventually(lambda: all(records_in(finished_volumes(each)) == 2 for each in pair), "its volume")
+    with on_tape(pair, early):
+        cluster.pluck(*command, expect=1)
+    assert spans(folder) == [(3, 3)]
+    cluster.pluck(*command, expect=1)
+    resume()
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    cluster.pluck(*command)
+    assert sorted(spans(folder)) == [(1, 1), (2, 2), (3, 3)]
