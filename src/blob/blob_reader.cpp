@@ -11,7 +11,7 @@ constexpr Duration retry_interval = 50ms;
 /// How long a node that kept a search waiting stays the second choice.
 constexpr Duration slow_memory = 2s;
 constexpr Duration hopeless_silence = 5s;
-constexpr Duration hopeless_silence_of_retired = 1s;
+constexpr Duration hopeless_silence_of_drained = 1s;
 constexpr Duration hopeless_silence_at_hand = 500ms;
 /// For a node that shows life, but whose disk hangs or whose index does not load.
 constexpr Duration hopeless_wait = 30s;
@@ -79,7 +79,7 @@ void BlobReader::check_copies(const BlobRef& ref, Duration patience,
     if (!view_.find_two_apart(std::span(search.good))) {
       for (const StorageId node : view_.all()) {
         if (const Attempt::State state = search.state(node);
-            state != good && state != lacking && !view_.is_retired(node)) {
+            state != good && state != lacking && !view_.is_drained(node)) {
           copies.unheard.push_back(node);
         }
       }
@@ -216,12 +216,12 @@ void BlobReader::advance(uint64_t request, Search& search) {
 bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
-  const Duration longest_silence = view_.is_retired(node)  ? hopeless_silence_of_retired
+  const Duration longest_silence = view_.is_drained(node)  ? hopeless_silence_of_drained
                                    : search.is_named(node) ? std::max(search.patience, hopeless_silence)
                                                            : hopeless_silence;
-  // A retired node may have used up all the time of the first round. The others need theirs for the second.
+  // A drained node may have used up all the time of the first round. The others need theirs for the second.
   const Duration since =
-      search.is_confirming && !view_.is_retired(node) ? search.confirming_since : search.started;
+      search.is_confirming && !view_.is_drained(node) ? search.confirming_since : search.started;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - since > hopeless_wait || passes_over(search, node);
 }
@@ -233,7 +233,7 @@ bool BlobReader::is_over(const Search& search) const {
 
 bool BlobReader::do_all_lack(const Search& search) const {
   return std::ranges::all_of(view_.all(), [&](StorageId node) {
-    return search.state(node) == Attempt::State::lacking || view_.is_retired(node);
+    return search.state(node) == Attempt::State::lacking || view_.is_drained(node);
   });
 }
 
@@ -303,7 +303,7 @@ void BlobReader::on_close(StorageId node) {
         state == asked || state == checking || state == lacking) {
       search.attempt(node) = {};
     }
-    search.is_confirming = search.is_confirming && view_.is_retired(node);
+    search.is_confirming = search.is_confirming && view_.is_drained(node);
   }
   next_check_ = {};
 }
@@ -325,7 +325,7 @@ Error BlobReader::explain(const Search& search) const {
   std::vector<std::string> causes;
   for (const StorageId node : view_.all()) {
     const Attempt::State state = search.state(node);
-    if (state != Attempt::State::lacking && !view_.is_retired(node)) {
+    if (state != Attempt::State::lacking && !view_.is_drained(node)) {
       const char* cause = state == Attempt::State::damaged ? "has a damaged one" : "does not answer";
       causes.push_back(fmt::format("; {} {}", view_.name(node), cause));
     }

@@ -44,8 +44,8 @@ struct ReadSettings {
 /// owns().
 ///
 /// A get() tries the two named nodes and then all others. It fails when each has said that it has no good
-/// copy or been silent for some seconds. The error is `lost` only if all but the retired ones have said so
-/// (S2). Likewise find_page() fails unless all but the retired nodes answer.
+/// copy or been silent for some seconds. The error is `lost` only if all but the drained ones have said so
+/// (S2). Likewise find_page() fails unless all but the drained nodes answer.
 class BlobStore : public Machine, public BlobSource {
  public:
   /// Dials the storage nodes. `world` and `config` must outlive the store.

@@ -13,7 +13,7 @@ void KnownHistory::follow(const StorageOrders& orders) {
   }
   followed_ = orders;
   if (orders.as_of >= position_.place || !orders.lineage.includes(position_)) {
-    take(orders.position(), orders.retired);
+    take(orders.position(), orders.retired, orders.draining);
   }
 }
 
@@ -26,14 +26,16 @@ void KnownHistory::hear(const StorageState& state) {
   const bool is_later =
       std::pair(is_confirmed, position.place) > std::pair(is_confirmed_ && !followed_, position_.place);
   if (is_later || (is_confirmed && position.cluster != position_.cluster)) {
-    take(position, state.retired);
+    take(position, state.retired, state.draining);
     is_confirmed_ = is_confirmed;
   }
 }
 
-void KnownHistory::take(const LogPosition& position, const std::vector<StorageId>& retired) {
+void KnownHistory::take(const LogPosition& position, const std::vector<StorageId>& retired,
+                        const std::vector<StorageId>& draining) {
   position_ = position;
   latest_.retired = retired;
+  latest_.draining = draining;
 }
 
 }  // namespace pluck

@@ -13,7 +13,7 @@ class KnownHistory {
  public:
   /// The log's own word, if this client has any.
   const std::optional<StorageOrders>& followed() const { return followed_; }
-  /// The latest word from any source. Only its retired nodes count.
+  /// The latest word from any source. Only its retired and draining nodes count.
   const StorageOrders& latest() const { return latest_; }
   bool admits(const FolderIdentity& folder) const;
 
@@ -23,7 +23,8 @@ class KnownHistory {
   void doubt() { is_confirmed_ = false; }
 
  private:
-  void take(const LogPosition& position, const std::vector<StorageId>& retired);
+  void take(const LogPosition& position, const std::vector<StorageId>& retired,
+            const std::vector<StorageId>& draining);
 
   std::optional<StorageOrders> followed_;
   StorageOrders latest_;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration round_interval = 100ms;
 constexpr Duration longest_search = 10s;
-constexpr Duration longest_wait_for_retired = 1s;
+constexpr Duration longest_wait_for_drained = 1s;
 
 }  // namespace
 
@@ -70,7 +70,7 @@ void PageInquiries::end_search_if_over(uint64_t request) {
     return;
   }
   std::erase_if(inquiry.unheard, [&](StorageId node) {
-    return view_.is_retired(node) && view_.silence(node) > longest_wait_for_retired;
+    return view_.is_drained(node) && view_.silence(node) > longest_wait_for_drained;
   });
   if (!inquiry.unheard.empty() && view_.listened() - search->started <= longest_search) {
     return;

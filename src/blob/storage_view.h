@@ -61,6 +61,7 @@ class StorageView {
     return missed >= longest_missed && missed - links_[node.value].missed_when_alive >= longest_missed;
   }
   bool is_retired(StorageId node) const { return orders().is_retired(node); }
+  bool is_drained(StorageId node) const { return orders().is_drained(node); }
   /// Whether its folder is of another history than the one that this client follows.
   bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.

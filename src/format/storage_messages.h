@@ -36,6 +36,7 @@ struct StorageOrders {
   Since<5> version_5;
   std::optional<LogPlace> deletions_need;
   RangeSet<RunNumber> skipped;
+  std::vector<StorageId> draining;  ///< Those of `retired` that may still have the only copies.
 
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
@@ -45,11 +46,15 @@ struct StorageOrders {
                     first_page) == std::tie(other.as_of.epoch, other.latest_run, other.run_is_open,
                                             other.is_ending, other.lineage, other.released, other.retired,
                                             other.freed, other.first_page) &&
-           deletions_need == other.deletions_need && skipped == other.skipped &&
+           deletions_need == other.deletions_need && skipped == other.skipped && draining == other.draining &&
            (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
+  /// As in log/retirement.h.
+  bool is_drained(StorageId node) const {
+    return is_retired(node) && std::ranges::count(draining, node) == 0;
+  }
   /// A run that is older than the lineage's eras goes by its number alone.
   bool means(RunNumber run, RunId id) const {
     return lineage.id_of(run) == id || lineage.id_of(run) == RunId{};
@@ -115,6 +120,8 @@ struct StorageState {
   /// The RoomToKeep::wanted that the node had acted on when it measured `room`. It is sent unasked to the
   /// leader, if it was too late for the answer.
   uint64_t allocated_for = 0;
+  Since<5> version_5;
+  std::vector<StorageId> draining;  ///< As in StorageOrders.
 };
 
 /// The payload is the blob.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "client/run_watch.h"
+#include "client/single_copies.h"
 #include "core/wording.h"
 #include "output/text.h"
 
@@ -43,7 +44,7 @@ void LossWatch::add(const ClusterStatus& status) {
     for (const std::string_view name : {"start_time_seconds", "damaged_blobs_total"}) {
       signs.push_back(report && report->ready ? find_metric(*report, name) : std::nullopt);
     }
-    signs.emplace_back(status.is_retired(node.id));
+    signs.emplace_back(is_drained(status, node));
   }
   const bool has_released = std::exchange(last_released_, state->released) != state->released;
   const std::lock_guard lock(mutex_);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "format/page.h"
+#include "log/retirement.h"
 
 namespace pluck {
 namespace {
@@ -155,6 +156,7 @@ void OrdersKeeper::identify_by_page(const CopyReader::Checked& page) {
   if (const Result<Page> parsed = parse_page({}, page.blob)) {
     orders_.lineage = parsed->header.state.lineage;
     orders_.retired = parsed->header.firmly_retired;
+    orders_.draining = draining_nodes(parsed->header.state);
   }
   if (orders_.lineage.eras.empty()) {
     reached_ = {.era = EraId{page.entry.id.writer}, .place = {page.entry.label.epoch, page.entry.label.page}};

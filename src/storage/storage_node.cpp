@@ -244,20 +244,27 @@ class StorageNode final : public Machine {
             {},
             mishaps(),
             space_.capacity(),
-            space_.allocated_for()};
+            space_.allocated_for(),
+            {},
+            orders_.current().draining};
   }
 
   uint64_t mishaps() const { return inventory_.segments_with_losses() + read_health_.breakdowns(); }
 
   /// The last of a disk can fill between two heartbeats, and the leader must stop accepting triggers in time.
-  /// Likewise it must stop sharing packs that may be gone.
+  /// Likewise it must stop sharing packs that may be gone. Readers send no heartbeats, and must know whose
+  /// silence they may pass over.
   void tell_bad_news() {
     const uint64_t room = space_.room().own;
-    if (std::exchange(told_mishaps_, mishaps()) == mishaps() && room >= told_room_ - told_room_ / 8) {
+    const auto retirements = std::tie(orders_.current().retired, orders_.current().draining);
+    const bool is_known = told_mishaps_ == mishaps() && told_retirements_ == retirements;
+    if (is_known && room >= told_room_ - told_room_ / 8) {
       told_room_ = std::max(told_room_, room);
       return;
     }
     told_room_ = room;
+    told_mishaps_ = mishaps();
+    told_retirements_ = retirements;
     for (const Peer peer : listeners_) {
       if (world_.queued_bytes(peer) < max_unsent_bytes) {
         world_.send(peer, state());
@@ -632,6 +639,7 @@ class StorageNode final : public Machine {
   std::optional<std::pair<Peer, Instant>> allocation_asker_;
   uint64_t told_room_ = 0;
   uint64_t told_mishaps_ = 0;
+  std::tuple<std::vector<StorageId>, std::vector<StorageId>> told_retirements_;
   uint64_t noticed_losses_ = 0;
   Instant loss_alarm_until_{};
   Instant stranger_alarm_until_{};

@@ -7,7 +7,6 @@ import pytest
 
 from harness import blobs
 from harness.histories import GOSSIP_S, SMALL_DETECTOR, alarms, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 
 STAYING = {
@@ -37,12 +36,13 @@ def draining(running):
 
 
 @pytest.mark.parametrize("then", ["they return", "they are given up"])
-def test_silent_ones_do_not_show_two_copies(draining, then):
+def test_silent_ones_show_neither_two_copies_nor_a_loss(draining, then):
     cluster = draining
     restart = cluster.kill(*OLD)
     cluster.network.heal()
     time.sleep(GOSSIP_S)
-    assert cluster.status()["single_copy_blobs"] != 0
+    status = cluster.status()
+    assert status["single_copy_blobs"] != 0 and "data_lost" not in status["alarm_kinds"]
     eventually(lambda: "may have the only copies" in alarms(cluster), "the alarm")
 
     if then == "they return":
@@ -55,7 +55,6 @@ def test_silent_ones_do_not_show_two_copies(draining, then):
     assert cluster.verifies(1) == (then == "they return")
 
 
-@open_bug(941, "packs on silent draining nodes count as lost")
 def test_no_loss_is_archived_while_they_are_silent(draining):
     cluster = draining
     restart = cluster.kill(*OLD)
@@ -64,8 +63,7 @@ def test_no_loss_is_archived_while_they_are_silent(draining):
     for folder in folders:
         folder.mkdir()
     archive = ("archive", "--run", 1, "--same-filesystem", *folders)
-    with known_bug():
-        assert "does not answer" in cluster.pluck(*archive, "--accept-losses", expect=1).stderr
+    assert "does not answer" in cluster.pluck(*archive, "--accept-losses", expect=1).stderr
     restart()
     cluster.wait_for_two_copies()
     cluster.pluck(*archive)

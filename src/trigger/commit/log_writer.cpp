@@ -4,6 +4,7 @@
 
 #include "log/catalog.h"
 #include "log/reserve.h"
+#include "log/retirement.h"
 #include "log/selection.h"
 #include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
@@ -78,7 +79,8 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   if (const std::optional<Bequest>& bequest = office.bequest) {
     state_.excluded = bequest->excluded.value_or(state_.excluded);
     if (!office.head) {
-      state_.retired = state_.drained = committed_state_.retired = bequest->retired;
+      state_.retired = state_.drained = committed_state_.retired = committed_state_.drained =
+          bequest->retired;
     }
   }
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
@@ -119,6 +121,7 @@ void LogWriter::announce() {
                        state.commands.count};
   orders.freed = state.volumes.freed;
   orders.first_page = state.first_page;
+  orders.draining = draining_nodes(state);
   orders.deletions_need = state.deletions_need;
   orders.skipped = state.skipped;
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {

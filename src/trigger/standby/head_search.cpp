@@ -174,7 +174,7 @@ void HeadSearch::go_on() {
   PLUCK_CHECK(!verdict_.value().doubt || !verdict_->plan.obstacle);
   is_going_on_ = true;
   const NextEra& next = verdict_->next;
-  context_.blobs.follow({.lineage = next.lineage, .retired = next.retired});
+  context_.blobs.follow({.lineage = next.lineage, .retired = next.retired, .draining = draining()});
   // A second copy of a salvaged page would make an empty folder look sound.
   has_found_ = !next.head || is_salvage(next.epoch, evidence_.newest->header);
   if (!has_found_) {

@@ -20,6 +20,25 @@ TEST(Reading, WorksStraightAfterCreationAndReturnsJustTheRange) {
   EXPECT_EQ(part->text(), blob.bytes.text().substr(4097, 9001 - 4097));
 }
 
+TEST(Reading, ASilentNodeThatDrainsMayHaveTheBlob) {
+  SimulatedStorage storage("abcd");
+  const Blob& blob = storage.put(pack_of(1));
+  for (const StorageId holder : {blob.ref->first_copy, blob.ref->second_copy}) {
+    storage.world(holder.value).crash();
+    storage.retire(holder.value);
+    storage.next_orders().draining.push_back(holder);
+  }
+  storage.loop.run_for(1s);
+  storage.client = storage.new_client();
+  for (const Error::Kind expected : {Error::Kind::failed, Error::Kind::lost}) {
+    const Result<Bytes> got = storage.get(blob);
+    ASSERT_FALSE(got);
+    EXPECT_EQ(got.error().kind, expected);
+    storage.next_orders().draining.clear();
+    storage.loop.run_for(1s);
+  }
+}
+
 TEST(Reading, AnIdleReaderSendsNothing) {
   SimulatedStorage storage;
   const Blob& blob = storage.put(pack_of(1));
