@@ -52,7 +52,12 @@ bool WriterLines::is_silent(uint32_t writer) const {
   return writers_[writer].silence.has_lasted(patience, context_.world.now());
 }
 
-bool WriterLines::is_due(const Writer& writer) const {
+bool WriterLines::is_due(uint32_t place) const {
+  const Writer& writer = writers_[place];
+  if (writer.heard_serial == 0 && !writer.own_line.waiting() &&
+      context_.world.is_open(peer_of(nodes_[place].id, own_line))) {
+    return true;  // Its first turn has only dialled it.
+  }
   const bool is_measured = writer.speed > 0 && !writer.silence.waiting();
   const Duration interval = writer.has_orders ? busy_interval
                             : is_measured     ? idle_interval
@@ -66,13 +71,17 @@ Instant WriterLines::step(absl::FunctionRef<DumpOrders(uint32_t writer)> orders_
   }
   if (const Instant now = context_.world.now(); now >= next_round_) {
     next_round_ = now + round_interval;
+    bool has_asked_an_idle_one = false;
     for (size_t seen = 0, asked = 0; seen < writers_.size() && asked < most_in_a_round; ++seen) {
       const uint32_t writer = std::exchange(next_turn_, (next_turn_ + 1) % writers_.size());
-      if (is_due(writers_[writer])) {
+      const Writer& known = writers_[writer];
+      const bool is_idle = !known.has_orders && known.heard_serial > 0 && !known.silence.waiting();
+      if (is_due(writer) && !(is_idle && std::exchange(has_asked_an_idle_one, true))) {
         ask(writer, orders_for(writer));
         ++asked;
       }
     }
+    next_turn_ = (next_turn_ + (has_asked_an_idle_one ? 1 : 0)) % writers_.size();  // So that none starves.
   }
   return next_round_;
 }

@@ -42,7 +42,7 @@ class WriterLines {
     bool has_news = false;
   };
 
-  bool is_due(const Writer& writer) const;
+  bool is_due(uint32_t place) const;
   void ask(uint32_t place, DumpOrders orders);
 
   TriggerContext context_;
