@@ -190,12 +190,13 @@ Async<Result<Addresses>> AddressBook::find(std::string host) {
   co_return entry.addresses;
 }
 
-Async<bool> AddressBook::connect(Tcp::socket& socket, std::string host, uint16_t port, bool is_patient) {
+Async<bool> AddressBook::connect(Tcp::socket& socket, std::string host, uint16_t port, bool is_patient,
+                                 Packets packets) {
   const Result<Addresses> found = co_await find(host);
   const Addresses addresses = found.value_or(Addresses());
   for (const asio::ip::address& address : addresses) {
     const Tcp::endpoint endpoint(address, port);
-    if (co_await connect_to(socket, endpoint, is_patient)) {
+    if (co_await connect_to(socket, endpoint, is_patient, packets)) {
       if (const auto entry = entries_.find(host); entry != entries_.end()) {
         std::ranges::stable_partition(entry->second.addresses,
                                       [&](const asio::ip::address& known) { return known == address; });

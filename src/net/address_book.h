@@ -23,7 +23,8 @@ class AddressBook {
 
   /// One attempt for each address of the host, of half a second at most or two if `is_patient`, with a socket
   /// that is not open.
-  Async<bool> connect(Tcp::socket& socket, std::string host, uint16_t port, bool is_patient = false);
+  Async<bool> connect(Tcp::socket& socket, std::string host, uint16_t port, bool is_patient = false,
+                      Packets packets = Packets::large);
   /// It waits for a look-up only if it knows no address. `host` may be an IP address.
   Async<Result<Addresses>> find(std::string host);
 

@@ -13,6 +13,7 @@ namespace {
 /// cost the machine far more each, and by all bytes.
 constexpr size_t turn_scratch_bytes = 64U << 10;
 constexpr size_t turn_bytes = 2U << 20;
+constexpr size_t turn_bytes_in_small_packets = 128U << 10;
 /// Less than this comes in a packet or two, so waiting for it all saves nothing.
 constexpr size_t least_low_water = 64U << 10;
 
@@ -22,6 +23,15 @@ size_t total_length(std::span<const iovec> vectors) {
     total += vector.iov_len;
   }
   return total;
+}
+
+std::span<iovec> first_bytes(std::span<iovec> vectors, size_t bytes) {
+  size_t used = 0;
+  for (; used < vectors.size() && bytes > 0; ++used) {
+    vectors[used].iov_len = std::min(vectors[used].iov_len, bytes);
+    bytes -= vectors[used].iov_len;
+  }
+  return vectors.first(used);
 }
 
 bool should_wait() {
@@ -80,12 +90,19 @@ Connection::Outcome Connection::read_turn(FrameReader::Room scratch, const Frame
   return Outcome::done;
 }
 
+/// Small packets are written one by one. The kernel would otherwise join them for a device to cut up again,
+/// and a virtual one passes them on joined.
 Connection::Outcome Connection::write() {
+  const bool is_small = packets() == Packets::small;
+  const size_t most = is_small ? turn_bytes_in_small_packets : turn_bytes;
+  const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (is_small ? MSG_EOR : 0);
   std::array<iovec, IOV_MAX> room;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  for (size_t written = 0; unsent_.bytes() > 0 && written < turn_bytes;) {
-    const std::span<iovec> vectors = unsent_.front(room);
+  for (size_t written = 0; unsent_.bytes() > 0 && written < most;) {
+    const std::span<iovec> vectors =
+        is_small ? first_bytes(unsent_.front(std::span(room).first(64)), segment_bytes_)
+                 : unsent_.front(room);
     const msghdr request{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const ssize_t result = ::sendmsg(socket_.native_handle(), &request, MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t result = ::sendmsg(socket_.native_handle(), &request, flags);
     if (result < 0) {
       return should_wait() ? Outcome::blocked : Outcome::ended;
     }

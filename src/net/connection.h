@@ -21,6 +21,7 @@ class Connection {
 
   Tcp::socket& socket() { return socket_; }
   SendQueue& unsent() { return unsent_; }
+  Packets packets() const { return segment_bytes_ <= small_segment_bytes ? Packets::small : Packets::large; }
 
   /// Afterwards the socket counts as readable only once the rest of a large message has come.
   Outcome read(FrameReader::Room scratch, const FrameReader::Deliver& deliver);
@@ -36,6 +37,7 @@ class Connection {
   Outcome read_turn(FrameReader::Room scratch, const FrameReader::Deliver& deliver);
 
   Tcp::socket socket_;
+  size_t segment_bytes_ = segment_bytes(socket_);
   FrameReader reader_;
   SendQueue unsent_;
   size_t low_water_ = 1;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/path_trial.h"
+
 namespace pluck {
 namespace {
 
@@ -10,14 +12,28 @@ constexpr Duration least_dial_pause = 50ms;
 constexpr Duration dial_pause_per_node = 500us;
 constexpr Duration refused_pause = 500ms;
 constexpr Duration warning_interval = 5s;
+constexpr Duration trial_interval = 2s;
+
+/// It goes round the nodes of one address.
+Node next_beside(const Node& node, const Config& config) {
+  for (size_t step = 1; step <= config.nodes.size(); ++step) {
+    if (const Node& next = config.nodes[(node.id.value + step) % config.nodes.size()];
+        next.address == node.address) {
+      return next;
+    }
+  }
+  return node;
+}
 
 }  // namespace
 
-Connector::Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected)
+Connector::Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected,
+                     Outdated outdated)
     : io_(io),
       config_(&config),
       handshake_(config, std::move(secret)),
       connected_(std::move(connected)),
+      outdated_(std::move(outdated)),
       addresses_(config) {}
 
 Result<> Connector::listen(NodeId self) {
@@ -46,6 +62,9 @@ void Connector::dial_once(Peer peer) {
 }
 
 void Connector::lost(Peer peer) {
+  if (dialled_.contains(peer)) {
+    paths_[config_->node(dialled_node(peer)).address].is_suspect = true;
+  }
   if (kept_open_.contains(peer)) {
     spawn(io_, keep_dialling(peer, config_, true));
   } else {
@@ -121,12 +140,14 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
     // Readers may have filled the queues on the way. All others need a healed path back in use at once.
     const bool is_patient = !self_ && !kept_open_.contains(peer) && has_missed_.contains(node);
     has_missed_.insert(node);
-    if (co_await addresses_.connect(socket, config_->node(node).address, config_->node(node).port,
-                                    is_patient)) {
+    Path& path = paths_[config_->node(node).address];
+    const Packets packets = path.packets;
+    if (co_await addresses_.connect(socket, config_->node(node).address, config_->node(node).port, is_patient,
+                                    packets)) {
       has_missed_.erase(node);
       outcome = co_await handshake_.perform(socket, Side::dialler, node);
     }
-    if (greeted_with != config_) {
+    if (greeted_with != config_ || packets != path.packets) {
       hang_up(socket);
       continue;
     }
@@ -135,6 +156,9 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
       --dialling_;
       if (self_ && config_->node(*self_).role == Role::storage) {
         probe_seldom(socket);  // It dials only its partners, and asks them in rounds.
+      }
+      if (path.is_suspect && !stays_on_host(socket) && !std::exchange(path.is_on_trial, true)) {
+        spawn(io_, keep_trying_path(config_->node(node)));
       }
       connected_(peer, std::move(socket), outcome.version);
       co_return;
@@ -149,6 +173,46 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
     co_await sleep_for(outcome.objection.empty() ? dial_pause(down_for) : refused_pause);
   }
   --dialling_;
+}
+
+/// Until the path has large packets. It asks the host's nodes in turn, since some may be down.
+Async<> Connector::keep_trying_path(Node node) {
+  Path& path = paths_[node.address];
+  while (true) {
+    path.is_suspect = false;
+    const TrialDialler dial = std::bind_front(&Connector::dial_for_trial, this, node);
+    if (const std::optional<Packets> found = co_await try_path(dial); found && found != path.packets) {
+      change_packets(node, *found);
+    }
+    if (path.packets == Packets::large) {
+      break;
+    }
+    co_await sleep_for(trial_interval);
+    node = next_beside(node, *config_);
+  }
+  path.is_on_trial = false;
+}
+
+Async<bool> Connector::dial_for_trial(Node node, Tcp::socket& socket, Packets packets) {
+  if (!co_await addresses_.connect(socket, node.address, node.port, false, packets)) {
+    co_return false;
+  }
+  const HandshakeOutcome outcome = co_await handshake_.perform(socket, Side::dialler, node.id);
+  co_return outcome.passed;
+}
+
+void Connector::change_packets(const Node& node, Packets packets) {
+  paths_[node.address].packets = packets;
+  if (self_) {
+    spdlog::warn("the path to host {} {}", node.host,
+                 packets == Packets::small ? "drops large packets, so small ones are used"
+                                           : "carries large packets again");
+  }
+  for (const Peer peer : dialled_) {
+    if (config_->node(dialled_node(peer)).address == node.address) {
+      outdated_(peer);
+    }
+  }
 }
 
 Duration Connector::dial_pause(Duration down_for) const {

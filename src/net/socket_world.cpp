@@ -15,6 +15,7 @@
 
 #include "core/cores.h"
 #include "core/heap.h"
+#include "core/wording.h"
 #include "format/configuration.h"
 #include "net/connection.h"
 #include "net/connector.h"
@@ -76,7 +77,8 @@ class AsioWorld final : public SocketWorld {
       : config_(config),
         secret_(std::move(secret)),
         clock_offset_(config.links.clock_offset),
-        connector_(io_, config, secret_, std::bind_front(&AsioWorld::open, this)) {}
+        connector_(io_, config, secret_, std::bind_front(&AsioWorld::open, this),
+                   std::bind_front(&AsioWorld::close, this)) {}
 
   Result<> listen(const Config& config, NodeId self) {
     is_node_ = true;
@@ -128,6 +130,9 @@ class AsioWorld final : public SocketWorld {
       return;
     }
     ++counts_.messages_sent;
+    if (kind == Report::kind) {
+      add_own_alarm(body, found->second->version);
+    }
     if (Channel& channel = *found->second;
         payload.size() == 1 && may_lend_to(channel) &&
         loans_of(found->second).lend(kind, body, payload.front(), sender_for(found->second))) {
@@ -161,7 +166,9 @@ class AsioWorld final : public SocketWorld {
     if (found == channels_.end() || found->second->is_local) {
       return std::nullopt;
     }
-    return read_tcp_counters(found->second->connection.socket().native_handle());
+    TcpCounters counters = read_tcp_counters(found->second->connection.socket().native_handle());
+    counters.has_small_packets = found->second->connection.packets() == Packets::small;
+    return counters;
   }
 
   void limit_window(Peer peer, uint64_t bytes) override {
@@ -265,6 +272,29 @@ class AsioWorld final : public SocketWorld {
            fmt::format("no room for a message of kind {} behind {} unsent bytes", kind, unsent.bytes()));
     } else if (was_idle && !write_if_large(channel->connection)) {
       writable_.push_back(channel);
+    }
+  }
+
+  /// To a role's Report, since no role knows of packets.
+  void add_own_alarm(Bytes& body, FormatVersion version) const {
+    std::set<std::string> hosts;
+    for (const auto& [peer, channel] : channels_) {
+      if (ErrorCode error; !channel->is_local && channel->connection.packets() == Packets::small) {
+        const std::string address = channel->connection.socket().remote_endpoint(error).address().to_string();
+        const auto node = std::ranges::find(config_.nodes, address, &Node::address);
+        if (!error) {
+          hosts.insert(node != config_.nodes.end() ? node->host : address);
+        }
+      }
+    }
+    if (!hosts.empty()) {
+      dispatch<Report>({.kind = Report::kind, .body = body, .version = version}, [&](Report report) {
+        report.alarms.push_back(
+            fmt::format("large packets are dropped between its host and {}, so it uses small ones, which is "
+                        "slower; look for a wrong MTU",
+                        some_of(std::vector(hosts.begin(), hosts.end()), 8)));
+        body = encode(report, version);
+      });
     }
   }
 

@@ -75,6 +75,13 @@ Async<> sleep_for(Duration length) {
   co_await timer.async_wait(asio::use_awaitable);
 }
 
+size_t segment_bytes(Tcp::socket& socket) {
+  int bytes = UINT16_MAX;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+  return std::min(bytes, UINT16_MAX);
+}
+
 void hang_up(Tcp::socket& socket) {
   ErrorCode ignored;
   std::ignore = socket.close(ignored);
@@ -102,11 +109,15 @@ Deadline::Deadline(Tcp::socket& socket, Duration limit) : timer_(socket.get_exec
   timer_.async_wait(lifetime_.guard([&socket](ErrorCode) { hang_up(socket); }));
 }
 
-Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient) {
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient, Packets packets) {
   if (open_socket(socket, endpoint.protocol())) {
     co_return false;
   }
   tune(socket.native_handle(), dialler_patience);
+  if (packets == Packets::small) {
+    // The first packet tells the other end, whose kernel then keeps to it too.
+    set_option(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
+  }
   const Deadline deadline(socket, is_patient ? patient_connect_limit : connect_limit);
   ErrorCode error;
   co_await socket.async_connect(endpoint, noting(error));

@@ -30,6 +30,15 @@ inline auto noting(ErrorCode& error) {
 void spawn(asio::io_context& io, Async<> task);
 Async<> sleep_for(Duration length);
 
+/// Those of a connection, in both directions.
+enum class Packets : uint8_t {
+  large,  ///< As the two hosts' MTUs allow.
+  small   ///< Of 576 bytes with IPv4's and TCP's headers, which every path carries.
+};
+inline constexpr size_t small_segment_bytes = 536;
+/// The most that one packet of the connection carries.
+size_t segment_bytes(Tcp::socket& socket);
+
 void hang_up(Tcp::socket& socket);
 bool stays_on_host(const Tcp::socket& socket);
 /// For a dialled socket whose user finds out by itself whether the peer is there.
@@ -50,7 +59,8 @@ class Deadline {
 };
 
 /// One attempt, of half a second at most, with a socket that is not open.
-Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient = false);
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient = false,
+                       Packets packets = Packets::large);
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint);
 /// Waits out errors, such as a lack of file descriptors.
 Async<Tcp::socket> accept_next(Tcp::acceptor& acceptor);

@@ -15,6 +15,7 @@ struct TcpCounters {
   /// Those that arrived ahead of an earlier one, which is all that a receiver sees of loss.
   uint32_t packets_out_of_order = 0;
   uint32_t packets_delivered = 0;  ///< Those that the other end has acknowledged.
+  bool has_small_packets = false;  ///< Its path was found to drop large ones.
 };
 
 TcpCounters read_tcp_counters(int socket);

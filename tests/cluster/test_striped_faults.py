@@ -115,6 +115,23 @@ def test_builders_that_freeze_with_parts_handed_out_cost_no_sample(striped, take
     striped.check()
 
 
+@pytest.mark.parametrize("is_incoming", [True, False], ids=["incoming", "outgoing"])
+def test_a_host_with_a_wrong_mtu_is_named_and_works_with_small_packets_until_it_is_mended(
+    striped, is_incoming
+):
+    def is_named():
+        return "large packets are dropped between its host and data1" in str(striped.status())
+
+    ends = [striped.network.others("data1"), ["data1"]]
+    striped.network.drop(*(ends if is_incoming else reversed(ends)), over_bytes=1200)
+    (outcome,) = striped.submit(decision("k", now() + 500 * MS, 20 * MS, 0, modules=[0]))
+    assert striped.record(outcome)["complete"]
+    eventually(is_named, "the alarm")
+    striped.network.heal()
+    eventually(lambda: not is_named(), "large packets")
+    striped.check()
+
+
 def test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mended(striped):
     def trigger_on(module):
         (outcome,) = striped.submit(decision(f"k{now()}", now(), 20 * MS, 0, modules=[module]))
@@ -123,7 +140,7 @@ def test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mende
     def is_named():
         return "readout_not_delivering" in striped.status()["alarm_kinds"]
 
-    striped.network.split(["data1"], striped.network.others("data1"), over_bytes=1200)
+    striped.network.split(["data1"], striped.network.others("data1"), over_bytes=1200, no_way_round=True)
     with ThreadPoolExecutor() as pool:
         promised = pool.submit(trigger_on, 0)
         eventually(is_named, "the alarm")

@@ -23,7 +23,7 @@ bool LargePacketCheck::fails() const {
 bool LargePacketCheck::on_message(const Message& message) {
   return dispatch<Echo>(message, [this](Echo /*echo*/) {
     sent_at_.reset();
-    dropped_ = 0;
+    dropped_ = world_->counters(line_).value_or(TcpCounters{}).has_small_packets ? no_accident : 0;
   });
 }
 

@@ -11,7 +11,8 @@ namespace pluck {
 ///
 /// It sends Echoes over a connection of their own. Silence alone shows nothing: an Echo counts as dropped
 /// only if a probe that left well after it has been answered. The next one takes a new connection, since the
-/// old one may be stuck behind a cut that is over.
+/// old one may be stuck behind a cut that is over. One that has come back in small packets counts as dropped
+/// too, since those are a poor way for a leader to work.
 class LargePacketCheck {
  public:
   LargePacketCheck(World& world, Peer line);

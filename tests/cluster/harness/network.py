@@ -47,11 +47,16 @@ class Network:
     def others(self, *hosts):
         return [host for host in self._addresses if host not in hosts]
 
-    def drop(self, senders, receivers, percent=100, over_bytes=0):
-        """One way only. Packets vanish as they arrive, so the sender is told nothing."""
+    def drop(self, senders, receivers, percent=100, over_bytes=0, no_way_round=False):
+        """One way only. Packets vanish as they arrive, so the sender is told nothing.
+
+        With `no_way_round`, connections that ask for small packets do not open either.
+        """
         sources = ", ".join(self._addresses[host] for host in senders)
         chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         rule = f"ip saddr {{ {sources} }} meta length > {over_bytes} {chance} drop"
+        if no_way_round:
+            rule += f"; ip saddr {{ {sources} }} tcp option maxseg size <= 536 drop"
         chain = f"type filter hook input priority 0; {rule};"
         for host in receivers:
             self._run(host, ["nft", "-f", "-"], f"table ip partition {{ chain input {{ {chain} }}; }}\n")
