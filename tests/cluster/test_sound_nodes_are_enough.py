@@ -60,7 +60,7 @@ def on_four_hosts(running):
 
 
 def drop_large_packets_to(cluster, host):
-    cluster.network.drop(cluster.network.others(host), [host], over_bytes=1400)
+    cluster.network.drop(cluster.network.others(host), [host], over_bytes=1400, no_way_round=True)
 
 
 def expect_a_dump_saved(cluster):
