@@ -1,6 +1,6 @@
 # One damaged manifest hides all loose volumes
 
-Status: open
+Status: fixed
 
 Found by a model that wrote none of the code, and tested the archive.
 
@@ -8,6 +8,8 @@ Found by a model that wrote none of the code, and tested the archive.
 
 **Cause.** `find_loose_volumes` gives up at the first manifest that does not load.
 
-**A fix to try.** Keep it as a volume of an unknown run, which reading by run passes over and reading across runs names.
+**Fix.** Such a volume is kept as one of an unknown run. Reading a run by its number passes over it. Whatever needs the list of all runs still fails and names the file, since the volume may be a whole run.
 
-**Test.** tests/cluster/test_open_reader_bugs.py, expected to fail.
+**Cost.** None that was seen.
+
+**Test.** tests/cluster/test_open_reader_bugs.py.

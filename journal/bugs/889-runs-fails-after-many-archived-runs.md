@@ -1,6 +1,6 @@
 # `runs` fails or hangs once many runs are archived
 
-Status: open
+Status: fixed
 
 Found by a model that wrote none of the code, and tested the limits.
 
@@ -8,6 +8,8 @@ Found by a model that wrote none of the code, and tested the limits.
 
 **Cause.** The log keeps 256 KiB of archived runs' lines, and `RunLister` never reads the folders. `list_runs` begins again whenever the log's first page has moved.
 
-**A fix to try.** Take forgotten runs from their manifests. List again only the runs whose pages were freed meanwhile.
+**Fix.** Only the runs whose pages were freed meanwhile are listed again. A run that the log has forgotten is summed up from the manifests of the first folder that has all of it.
 
-**Test.** None yet. One that rolled 260 runs showed the failure once, in 54 s. Twice it had not ended after three minutes on a busy machine, for a cause that is not known.
+**Cost.** `runs` reads the manifests of each forgotten run, and waits up to 30 s, once, for a folder that hangs.
+
+**Test.** `test_many_archived_runs.py`. It does not have the thousands of runs that the hang needs; the finder's script listed 4,015 in 1.2 s. A first version waited in vain for every freed page to leave the disks, but a segment that is mostly in use keeps its few freed ones.

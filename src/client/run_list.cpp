@@ -1,6 +1,12 @@
 #include "client/run_list.h"
 
+#include <ranges>
+#include <set>
+
+#include "client/archived_summary.h"
+#include "log/archive_places.h"
 #include "log/volumes.h"
+#include "recall/run_volumes.h"
 
 namespace pluck {
 namespace {
@@ -42,6 +48,15 @@ class RunLister {
     return summaries;
   }
 
+  /// After list(): whether the run's summary may be wrong if the pages before this one were freed meanwhile.
+  bool may_have_missed(RunNumber number, PageNumber first_page) const {
+    const Run& run = runs_.at(number);
+    if (run.first_page >= head_.state.first_page) {
+      return run.first_page < first_page;
+    }
+    return run.lacks_late_pages || !(run.is_recalled || number < first_line_);
+  }
+
  private:
   struct Run {
     RunSummary summary;
@@ -49,6 +64,8 @@ class RunLister {
     /// The page that starts the next run, or else the one after the head. The run ends there at the latest.
     std::optional<PageNumber> next_start;
     bool has_end = false;  ///< Whether no earlier page can change `stopped_at`.
+    bool is_recalled = false;
+    bool lacks_late_pages = false;  ///< That saved records after the next run had started.
     /// The page of each dump that was saved after the next run had started, and whether it has gaps.
     std::vector<std::pair<PageNumber, bool>> late_dumps;
   };
@@ -118,6 +135,7 @@ class RunLister {
     return read(is_wanted, std::bind_front(&RunLister::count_in, this), [&](const Hole& hole) {
       for (Run* run : runs_saved_late(hole.contents)) {
         run->summary.saved = run->summary.incomplete = std::nullopt;
+        run->lacks_late_pages = true;
       }
     });
   }
@@ -183,6 +201,7 @@ class RunLister {
     return read(has_them, [this](const Page& /*page*/, const PageBody& body) {
       for (const RunEvent& event : body.events) {
         if (const auto* archived = std::get_if<ArchivedRuns>(&event.what)) {
+          first_line_ = archived->runs.empty() ? RunNumber{} : archived->runs.front().run;
           std::ranges::for_each(archived->runs, std::bind_front(&RunLister::recall, this));
         }
       }
@@ -192,6 +211,7 @@ class RunLister {
   void recall(const ArchivedRun& kept) {
     if (Run* run = find(kept.run);
         run != nullptr && run->first_page.value_or(PageNumber{}) < head_.state.first_page) {
+      run->is_recalled = true;
       RunSummary& summary = run->summary;
       summary.started_at = kept.started_at;
       summary.stopped_at = kept.stopped_at;
@@ -250,6 +270,7 @@ class RunLister {
   Range<RunNumber> wanted_;
   RunInfo log_;
   std::map<RunNumber, Run> runs_;
+  RunNumber first_line_;  ///< The oldest of the archived runs that the log sums up, once that page is read.
 };
 
 /// From the catalog, so it may be wider than the truth.
@@ -275,20 +296,57 @@ Result<TimeRange> windows_of(Client& client, RunNumber run) {
   return windows.empty() ? TimeRange{} : TimeRange{windows.ranges.front().begin, windows.ranges.back().end};
 }
 
-Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs, PageNumber& as_of) {
-  for (Result<Head> head = client.readable_head();;) {
+/// Pages that are freed during the listing pass for lost ones, so the runs that needed them are listed again.
+Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs, Head& as_of) {
+  std::map<RunNumber, RunSummary> settled;
+  Result<Head> head = client.readable_head();
+  do {
     PLUCK_TRY(head);
-    as_of = head->place.page;
-    Result<std::vector<RunSummary>> summaries = RunLister(client, *head, runs).list();
-    if (head->state.archives.empty() && summaries &&
-        std::ranges::all_of(*summaries, &std::string::empty, &RunSummary::lacks)) {
-      return summaries;
+    as_of = *head;
+    RunLister lister(client, as_of, runs);
+    const Result<std::vector<RunSummary>> summaries = lister.list();
+    if (!as_of.state.archives.empty() || !summaries ||
+        !std::ranges::all_of(*summaries, &std::string::empty, &RunSummary::lacks)) {
+      head = client.readable_head().value_or(as_of);
     }
-    // Pages that were freed meanwhile have passed for lost ones.
-    const PageNumber first_page = head->state.first_page;
-    head = client.readable_head();
-    if (!head || head->state.first_page == first_page) {
-      return summaries;
+    const bool was_freed = head->state.first_page != as_of.state.first_page;
+    if (!summaries && was_freed) {
+      continue;
+    }
+    PLUCK_TRY(summaries);
+    runs = {};
+    for (const RunSummary& summary : *summaries) {
+      if (!was_freed || !lister.may_have_missed(summary.run, head->state.first_page)) {
+        settled.emplace(summary.run, summary);
+      } else if (!settled.contains(summary.run)) {
+        runs = {runs.empty() ? summary.run : runs.begin, summary.run + 1};
+      }
+    }
+  } while (!runs.empty());
+  const auto summaries = settled | std::views::values;
+  return std::vector(summaries.begin(), summaries.end());
+}
+
+/// The log has room for the lines of only so many archived runs. A folder that fails is not asked again.
+void recall_from_folders(RunSummary& summary, const LogState& state,
+                         std::set<std::filesystem::path>& failed) {
+  for (const std::filesystem::path folder : folders_of(state, summary.run)) {
+    if (failed.contains(folder)) {
+      continue;
+    }
+    const std::vector<FolderSearch> search =
+        search_folders({&folder, 1}, summary.run, Client::default_patience, [] {});
+    if (!search.front().volumes) {
+      failed.insert(folder);
+      continue;
+    }
+    RunSummary found =
+        summarise(own_candidate(candidates_among(search, state.lineage), state.lineage), search.front());
+    if (found.started_at && found.lacks.empty()) {
+      found.origin.clear();
+      found.samples = summary.samples;
+      summary = std::move(found);
+      return;
     }
   }
 }
@@ -296,12 +354,20 @@ Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs,
 }  // namespace
 
 Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs) {
-  PageNumber as_of;
-  return list_runs(client, runs, as_of);
+  Head as_of;
+  Result<std::vector<RunSummary>> summaries = list_runs(client, runs, as_of);
+  PLUCK_TRY(summaries);
+  std::set<std::filesystem::path> failed;
+  for (RunSummary& summary : *summaries) {
+    if (!summary.lacks.empty() && summary.samples != RunSummary::Samples::stored) {
+      recall_from_folders(summary, as_of.state, failed);
+    }
+  }
+  return summaries;
 }
 
 Result<ArchivedRun> sum_up(Client& client, RunNumber run) {
-  PageNumber as_of;
+  Head as_of;
   const Result<std::vector<RunSummary>> summaries = list_runs(client, {run, run + 1}, as_of);
   PLUCK_TRY(summaries);
   if (summaries->empty()) {
@@ -309,14 +375,9 @@ Result<ArchivedRun> sum_up(Client& client, RunNumber run) {
   }
   const RunSummary& summary = summaries->front();
   return windows_of(client, run).map([&](TimeRange windows) {
-    return ArchivedRun{run,
-                       summary.started_at,
-                       summary.stopped_at,
-                       summary.saved,
-                       summary.incomplete,
-                       summary.comment,
-                       windows,
-                       as_of};
+    return ArchivedRun{run,           summary.started_at, summary.stopped_at,
+                       summary.saved, summary.incomplete, summary.comment,
+                       windows,       as_of.place.page};
   });
 }
 

@@ -5,7 +5,7 @@
 namespace pluck {
 
 /// Those of these runs that the log has. It reads a few pages round each start and end, however long the
-/// runs, and no archive.
+/// runs. Of runs that the log has forgotten it reads the manifests.
 Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs);
 
 /// What the log is to keep of a stopped run once its pages are freed.

@@ -10,8 +10,8 @@ namespace pluck {
 
 /// Lets a reader that has only one folder go on past what the disk cannot give, as it does past damage.
 ///
-/// The file may be sound all the same. So only a reader without a cluster has one of these: nothing is freed,
-/// archived or logged on its word. Threads may share it.
+/// The file may be sound all the same. So nothing may be freed, archived or logged as lost on its word.
+/// Threads may share it.
 class BadBlocks {
  public:
   /// The run's volumes are in this folder, or it is one.

@@ -57,14 +57,12 @@ Result<Page> FolderReader::read_page(const BlobRef& ref) {
 
 Result<std::optional<Page>> FolderReader::newest_page_in(const RunVolumes::File& file,
                                                          Range<PageNumber> pages) {
-  Result<BlobIndex> index = read_blob_index(file.path, file.listed->size, file.listed->blobs);
-  if (!index && is_damage(file, index.error())) {
-    return std::nullopt;
-  }
-  PLUCK_TRY(index);
-  std::erase_if(index->entries, [&](const BlobEntry& entry) { return !pages.contains(entry.page); });
-  std::ranges::sort(index->entries, std::greater(), &BlobEntry::page);
-  for (const BlobEntry& entry : index->entries) {
+  Result<std::vector<BlobEntry>> entries =
+      files_.entries(file, [&](const Error& error) { return is_damage(file, error); });
+  PLUCK_TRY(entries);
+  std::erase_if(*entries, [&](const BlobEntry& entry) { return !pages.contains(entry.page); });
+  std::ranges::sort(*entries, std::greater(), &BlobEntry::page);
+  for (const BlobEntry& entry : *entries) {
     Result<Page> page = read_page({entry.id, entry.size, entry.checksum});
     if (!is_lost(page)) {
       return page.map([](const Page& sound) { return std::optional(sound); });

@@ -11,6 +11,10 @@ constexpr size_t max_cached_blocks = 4096;
 /// A process may have only 1024 descriptors, and 32 threads that read.
 constexpr size_t max_open_files = 24;
 
+uint64_t blocks_in(const RunVolumes::File& file) {
+  return (file.listed->blobs + block_entries - 1) / block_entries;
+}
+
 }  // namespace
 
 Result<Bytes> OpenArchiveFiles::read(const RunVolumes::File& file, ByteRange range) {
@@ -39,13 +43,28 @@ Result<const BlobIndex*> OpenArchiveFiles::block_of(const RunVolumes::File& file
   return &(blocks[number] = parse_blob_index(bytes->view(), index.begin));
 }
 
+Result<std::vector<BlobEntry>> OpenArchiveFiles::entries(const RunVolumes::File& file,
+                                                         absl::FunctionRef<bool(const Error&)> passes_over) {
+  std::vector<BlobEntry> all;
+  for (uint64_t number = 0; number < blocks_in(file); ++number) {
+    Blocks uncached;
+    const Result<const BlobIndex*> block = block_of(file, uncached, number);
+    if (block) {
+      std::ranges::copy((*block)->entries, std::back_inserter(all));
+    } else if (!passes_over(block.error())) {
+      return tl::unexpected(block.error());
+    }
+  }
+  return all;
+}
+
 Result<std::optional<BlobEntry>> OpenArchiveFiles::find(const RunVolumes::File& file, const BlobId& id) {
   if (cached_blocks_ >= max_cached_blocks) {
     blocks_.clear();
     cached_blocks_ = 0;
   }
   Blocks& blocks = blocks_[file.path];
-  Range<uint64_t> left{0, (file.listed->blobs + block_entries - 1) / block_entries};
+  Range<uint64_t> left{0, blocks_in(file)};
   // A block that cannot be read is passed over, but leaves it open whether the file has the blob.
   Result<std::optional<BlobEntry>> otherwise;
   const BlobIndex unread;

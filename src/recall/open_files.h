@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "archive/blob_file.h"
 #include "archive/plain_file.h"
@@ -18,6 +19,9 @@ class OpenArchiveFiles {
   /// Nothing if the index has no sound entry for it.
   Result<std::optional<BlobEntry>> find(const RunVolumes::File& file, const BlobId& id);
   Result<Bytes> read(const RunVolumes::File& file, ByteRange range);
+  /// All that can be read. A part of the index that cannot is an error, unless the caller passes over it.
+  Result<std::vector<BlobEntry>> entries(const RunVolumes::File& file,
+                                         absl::FunctionRef<bool(const Error&)> passes_over);
 
  private:
   using Blocks = absl::node_hash_map<uint64_t, BlobIndex>;

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "recall/bad_blocks.h"
 #include "recall/folder_reader.h"
 
 namespace pluck {
@@ -26,11 +27,17 @@ bool lacks_manifest(const fs::path& volume) {
 struct Branch {
   VolumeName newest;
   std::optional<DetectorTime> started_at;  ///< The run, by that volume's manifest.
-  Lineage lineage;  ///< Of that volume's last page. Empty if it is not needed, or cannot be read.
+  Lineage lineage;       ///< Of that volume's last page. Empty if it is not needed, or cannot be read.
+  bool goes_on = false;  ///< By that volume's manifest.
 
   bool has(const FoundVolume& volume) const {
     const VolumeName& name = volume.name;
     if (name.cluster == newest.cluster && name.era == newest.era) {
+      return true;
+    }
+    // It gives no data, and the run lacks its end whether or not this is the volume that follows.
+    if (goes_on && !volume.manifest && !volume.is_unfinished && name.cluster == newest.cluster &&
+        name.number > newest.number) {
       return true;
     }
     if (!started_at || (name.number >= newest.number && !is_dump_volume(name.number))) {
@@ -61,6 +68,22 @@ bool learn_from_pages(Lineage& lineage, std::span<const FoundVolume> volumes) {
   return false;
 }
 
+/// Any page that the volume's era wrote has its lineage.
+std::optional<Page> newest_page_of_era(const FoundVolume& newest, std::span<const FoundVolume> volumes) {
+  std::vector<FoundVolume> own;
+  std::ranges::copy_if(volumes, std::back_inserter(own), [&](const FoundVolume& volume) {
+    return volume.name.cluster == newest.name.cluster && volume.name.era == newest.name.era;
+  });
+  const RunVolumes pooled(std::move(own));
+  OpenArchiveFiles files;
+  BadBlocks bad_blocks(newest.path.parent_path());
+  FolderReader reader(pooled, files, &bad_blocks);
+  if (Result<Page> head = reader.read_page(newest.manifest->run.head)) {
+    return std::move(*head);
+  }
+  return reader.newest_page({{}, newest.manifest->pages.end}).value_or(std::nullopt);
+}
+
 /// A manifest has only its own era, and a page only the latest. `known` may be of any histories. It saves
 /// reading pages, and gains this one.
 Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volumes,
@@ -69,9 +92,7 @@ Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volum
     return {};
   }
   const RunInfo& run = newest.manifest->run;
-  const RunVolumes pooled({volumes.begin(), volumes.end()});
-  OpenArchiveFiles files;
-  Lineage lineage = FolderReader(pooled, files).read_page(run.head).value_or(Page{}).header.state.lineage;
+  Lineage lineage = newest_page_of_era(newest, volumes).value_or(Page{}).header.state.lineage;
   const auto lacks_eras_of_run = [&] {
     for (const Lineage& other : known) {
       lineage.learn(other);
@@ -104,7 +125,8 @@ std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const F
     branches.emplace_back(
         Branch{volume->name,
                volume->manifest ? std::optional(volume->manifest->run.started_at) : std::nullopt,
-               newest.size() > 1 ? lineage_of(*volume, volumes, known) : Lineage{}},
+               newest.size() > 1 ? lineage_of(*volume, volumes, known) : Lineage{},
+               volume->manifest && !volume->manifest->is_last() && !is_dump_volume(volume->name.number)},
         volume);
   }
   return branches;
@@ -145,8 +167,7 @@ Result<std::vector<FoundVolume>> find_loose_volumes(const fs::path& folder) {
     const fs::path path = name.empty() ? folder : folder / name;
     if (std::error_code ignored; fs::exists(path / manifest_file_name, ignored)) {
       const Result<VolumeManifest> manifest = load_manifest_in(path);
-      PLUCK_TRY(manifest);
-      volumes.push_back({folder, path, manifest->name, manifest});
+      volumes.push_back({folder, path, manifest ? manifest->name : VolumeName{}, manifest});
     }
   }
   return volumes;

@@ -37,7 +37,7 @@ std::vector<FolderSearch> search_folders(std::span<const std::filesystem::path> 
                                          SearchDepth depth = SearchDepth::all);
 
 /// For volumes that were taken out of their archive, as from a tape: the folder itself, or those in it, if
-/// they have a manifest. Only that tells a volume's run, so one that is damaged is an error.
+/// they have a manifest. Only that tells a volume's run, so one that is damaged has the run 0.
 Result<std::vector<FoundVolume>> find_loose_volumes(const std::filesystem::path& folder);
 
 /// The volumes of one cluster's run, in one of its histories.

@@ -1,9 +1,11 @@
 """With only one folder, a block that cannot be read costs what it holds, and no more."""
 
-from harness.archives import faults, finished_volumes, records_in
+import pytest
+
+from harness.archives import ENTRY, archive, faults, finished_volumes, flip, folders, manifest, records_in
 from harness.cluster import json_lines
 from harness.exports import comparable, exported
-from harness.histories import save
+from harness.histories import SMALL, save
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 
@@ -56,3 +58,36 @@ def test_readers_give_all_the_rest_and_name_the_file(archiving):  # noqa: F811
 
             read("export", "whole", env=errors, expect=None)
             assert exported(cluster.root / "whole") == records
+
+
+def entry_of_last_page(volume):
+    """Its file, where the entry is, and where the page is."""
+    head, (file,) = manifest(volume)["last_page"], volume.glob("pages-*")
+    data = file.read_bytes()
+    at = data.rindex(ENTRY.pack(int(head["writer"], 16), head["serial"], 0, 0, 0, 0, 0)[:16])
+    return file, at, ENTRY.unpack_from(data, at)[2]
+
+
+def test_a_bad_block_in_the_list_of_pages_hides_only_its_own(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 150)  # Each takes two pages, and the list is read 128 entries at a time.
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster))
+    file, entry, _ = entry_of_last_page(*finished_volumes(pair[0]))
+    errors = faults(unreadable=file, bad_byte=entry)
+    assert len(cluster.objects("list", "--archive", pair[0], env=errors, expect=None)) >= 75
+
+
+@pytest.mark.parametrize("damaged", ["last page", "manifest"])
+def test_one_damaged_byte_does_not_part_a_run_that_spans_a_restart(archiving, damaged):  # noqa: F811
+    cluster, (a, _) = archiving()
+    save(cluster, "before", 2)
+    archive_by_themselves(cluster, a, 2)
+    save(cluster, "after", 2)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    cluster.down()
+    file, _, page = entry_of_last_page(finished_volumes(a)[-1])
+    flip(*((file, page + 20) if damaged == "last page" else (file.with_name("manifest.json"), 40)))
+    assert len(cluster.objects("list", "--archive", a, expect=None)) == (4 if damaged == "last page" else 2)
+    assert str(file.parent) in cluster.pluck("verify", "--archive", a, expect=1).stderr

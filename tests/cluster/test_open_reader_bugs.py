@@ -9,7 +9,6 @@ from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 
 
-@open_bug(888, "one damaged manifest hides all loose volumes")
 def test_a_damaged_loose_volume_costs_no_other_run(running):
     cluster = running(**SMALL)
     cluster.stop_run()
@@ -19,8 +18,7 @@ def test_a_damaged_loose_volume_costs_no_other_run(running):
         archive(cluster, pair, run=run)
         shutil.copytree(volumes(pair[0], run)[0], loose / f"reel-{run}")
     flip(loose / "reel-1" / "manifest.json", 40)
-    with known_bug():
-        assert len(cluster.objects("list", "--archive", loose, "--run", 2)) == 12
+    assert len(cluster.objects("list", "--archive", loose, "--run", 2)) == 12
 
 
 @open_bug(890, "a manifest has a later configuration")
