@@ -22,7 +22,8 @@ Result<Page> first_page(Client& client, const RunInfo& run, PageNumber from,
   return found ? Result<Page>(*found) : failure("the log has no fitting page from page {} on", from);
 }
 
-/// Those that are archived already are left out.
+/// An earlier run that is still stopping does not count, since its volumes vouch for no page beyond the next
+/// run's start. Those that are archived already are left out.
 Result<PageNumber> first_idle_page_before(Client& client, const PageHeader& page) {
   const Result<Head> head = client.head();
   PLUCK_TRY(head);
@@ -34,7 +35,7 @@ Result<PageNumber> first_idle_page_before(Client& client, const PageHeader& page
     std::optional<PageNumber> after_run;
     const auto note = [&](const Page& earlier, const PageBody& /*body*/) {
       const LogState& state = earlier.header.state;
-      if (state.phase != RunPhase::stopped || !state.draining.empty()) {
+      if (state.phase != RunPhase::stopped) {
         after_run = page.number;
       } else if (after_run) {
         after_run = std::min(*after_run, earlier.header.number);

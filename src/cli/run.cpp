@@ -1,9 +1,13 @@
 // pluck run start, roll, pause, resume and stop
 #include <spdlog/spdlog.h>
 
+#include <future>
+#include <thread>
+
 #include "cli/command_line.h"
 #include "client/client.h"
 #include "log/dumps.h"
+#include "output/awaited_readouts.h"
 
 namespace pluck {
 namespace {
@@ -25,13 +29,32 @@ CommandLine::Action calling(Result<> (Client::*method)()) {
   return [method](const Config& config) { return Client::connect(config).and_then(method); };
 }
 
-Result<> stop(const std::unique_ptr<Client>& client) {
+void warn_of_awaited_readouts(const Config& config, const std::future<void>& stopped) {
+  while (stopped.wait_for(2s) == std::future_status::timeout) {
+    const Result<ClusterStatus> status = Client::connect(config).and_then([](const auto& client) {
+      return client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::trigger; });
+    });
+    if (const auto text = status ? describe_awaited_readouts(status->trigger, config) : std::nullopt) {
+      spdlog::warn("waiting, since {}; `pluck run start` need not wait", *text);
+      return;
+    }
+  }
+}
+
+Result<> stop_run(const Config& config, Client& client) {
+  std::jthread watcher;
+  std::promise<void> stopped;  // Its end, which comes first, ends the watcher.
+  watcher = std::jthread(warn_of_awaited_readouts, std::cref(config), stopped.get_future());
+  return client.stop_run();
+}
+
+Result<> stop(const Config& config, const std::unique_ptr<Client>& client) {
   const Result<Head> before = client->head();
   PLUCK_TRY(before);
   if (has_unwritten_dump(before->state, before->state.run)) {
     spdlog::warn("waiting for the first copy of a dump");
   }
-  PLUCK_TRY(client->stop_run());
+  PLUCK_TRY(stop_run(config, *client));
   if (const std::optional<std::string> draining = describe_draining(client->head().value_or(*before).state)) {
     spdlog::warn(*draining);
   }
@@ -46,7 +69,9 @@ void describe(CommandLine& line) {
   line.add(run, "pause", "Refuse new triggers until the run is resumed", calling(&Client::pause_run));
   line.add(run, "resume", "Take triggers again", calling(&Client::resume_run));
   line.add(run, "stop", "Stop the run, and wait until every accepted trigger is saved",
-           [](const Config& config) { return Client::connect(config).and_then(stop); });
+           [](const Config& config) {
+             return Client::connect(config).and_then(std::bind_front(stop, std::cref(config)));
+           });
 }
 
 const Registration registration(describe);

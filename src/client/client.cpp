@@ -256,7 +256,7 @@ Result<RunNumber> Client::start_run(const std::string& comment) {
   PLUCK_TRY(check_comment(comment));
   const Result<Head> now = head();
   PLUCK_TRY(now);
-  if (now->state.phase != RunPhase::stopped) {
+  if (is_open(now->state.phase)) {
     return failure("run {} is open ({}); stop it first", now->state.run, name_of(now->state.phase));
   }
   const RunNumber run = next_run(now->state);

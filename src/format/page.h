@@ -322,6 +322,14 @@ struct DumpLog {
   RangeSet<RunNumber> uncut_runs;
 };
 
+/// A readout node that is silent, or fails to deliver. See trigger/peers/readout_promises.h.
+struct AbsentReadout {
+  uint32_t readout = 0;
+  TriggerId acknowledged;     ///< No client has heard `accepted` for a later trigger that needs it.
+  TriggerId written_off;      ///< The triggers and dumps up to this one no longer wait for it.
+  uint64_t waited_bytes = 0;  ///< Of the log that has been written while some did.
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -381,6 +389,7 @@ struct LogState {
   /// Until the page that last ordered deletions is on three nodes, they are only for nodes that have it, or a
   /// later one (S9).
   std::optional<LogPlace> deletions_need;
+  std::vector<AbsentReadout> absent_readouts;  ///< Ascending.
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

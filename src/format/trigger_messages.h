@@ -273,6 +273,14 @@ struct RefusalTally {
   std::string detail;  ///< Of the latest.
 };
 
+/// Unreachable readout nodes that may still hold promised samples, and what waits for them.
+struct AwaitedReadouts {
+  std::vector<uint32_t> readouts;
+  uint64_t triggers = 0;
+  uint64_t dumps = 0;
+  double log_used = 0;  ///< Of the log that the wait may keep. At 1 the samples are written off.
+};
+
 /// What a trigger node knows right now. It is not confirmed by etcd, so it may be out of date.
 struct TriggerStatus {
   static constexpr MessageKind kind = 81;
@@ -306,6 +314,9 @@ struct TriggerStatus {
   std::optional<DumpRoom> dump_room;       ///< Once the leader has heard the storage nodes.
   std::vector<RefusalTally> refusals;      ///< By RefusalReason, since this leader took over.
   std::vector<uint32_t> failing_readouts;  ///< They answer the leader, but their samples do not arrive.
+
+  Since<5> version_5;
+  AwaitedReadouts awaited_readouts;
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

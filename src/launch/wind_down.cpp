@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "log/dumps.h"
 #include "log/unfinished.h"
+#include "output/awaited_readouts.h"
 
 namespace pluck {
 namespace {
@@ -34,12 +35,14 @@ std::vector<ModuleId> modules_of(const Host& host) {
   return modules;
 }
 
-bool leader_has_unsaved(const Config& config) {
+/// Nothing unless a leader has unsaved triggers.
+std::optional<TriggerStatus> leader_with_unsaved(const Config& config) {
   const Result<ClusterStatus> status = Client::connect(config).and_then([](const auto& client) {
     return client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::trigger; });
   });
-  return status && status->leader && log_state(*status) != nullptr &&
-         Unfinished(*log_state(*status)).needs_rings();
+  const bool has_unsaved = status && status->leader && log_state(*status) != nullptr &&
+                           Unfinished(*log_state(*status)).needs_rings();
+  return has_unsaved ? status->trigger : std::nullopt;
 }
 
 /// Until the windows of its dumps have ended.
@@ -175,9 +178,11 @@ Result<bool> WindDown::await(Instant deadline) {
     request_ = std::make_unique<Request>(std::move(*world), host_, stop_run_);
   }
   Result<> done = request_->await(deadline);
-  for (; !done && leader_has_unsaved(host_.config()); done = request_->await(deadline)) {
+  for (std::optional<TriggerStatus> leader; !done && (leader = leader_with_unsaved(host_.config()));
+       done = request_->await(deadline)) {
     if (std::chrono::steady_clock::now() >= deadline) {
-      return failure("some accepted triggers are not saved: {}", done.error().message);
+      return failure("some accepted triggers are not saved: {}",
+                     describe_awaited_readouts(leader, host_.config()).value_or(done.error().message));
     }
   }
   silence_ = done ? std::nullopt : std::optional(done.error());

@@ -24,6 +24,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
     {"readout_not_delivering", critical,
      "Run `pluck check`, and mend the network of that host, or `pluck exclude` its links."},
+    {"readout_awaited", critical,
+     "Bring the node back without rebooting its host. If its memory is gone, `pluck exclude` those links."},
     {"readout_trouble", critical,
      "Unless it names a remedy, check the link's board, its cable and its link process (`pluck nodes`). "
      "`pluck exclude --link L` takes a broken link out."},

@@ -17,6 +17,7 @@
 #include "monitor/recording.h"
 #include "monitor/silent_nodes.h"
 #include "monitor/trends.h"
+#include "output/awaited_readouts.h"
 #include "output/dump_report.h"
 #include "output/text.h"
 
@@ -67,6 +68,7 @@ class AlarmFinder {
     check_nodes();
     check_reports();
     check_paths();
+    check_awaited_readouts();
     check_modules();
     check_paces();
     check_copies();
@@ -454,6 +456,15 @@ class AlarmFinder {
               }),
               "node_trouble", "some readout nodes that are running cannot be reached from {}")
         .is({unreached});
+  }
+
+  void check_awaited_readouts() {
+    if (const auto text =
+            status_.leader ? describe_awaited_readouts(status_.trigger, config_) : std::nullopt) {
+      raise("readout_awaited", fmt::format("{}; the wait has used {:.0f}% of the log that it may keep", *text,
+                                           100 * status_.trigger->awaited_readouts.log_used))
+          .explains({delay});
+    }
   }
 
   void check_modules() {

@@ -1,5 +1,5 @@
-// A trigger on a silent readout node waits for it for a whole buffer. The other nodes of its modules cannot
-// keep their samples for so long, or their hold areas would fill and turn new triggers away.
+// A trigger on a silent readout node waits for it for a whole buffer, or longer. The other nodes of its
+// modules cannot keep their samples for so long, or their hold areas would fill and turn new triggers away.
 //
 // So once a trigger has everything but the links of silent nodes, the leader logs that as an interim record.
 // When it is committed, the trigger's claims are narrowed to the nodes of those links. A new leader takes the
@@ -8,6 +8,7 @@
 // claims one by one, so it does not matter which others overlap, or of which run they are.
 //
 // An interim record promises nothing to clients, and readers pass over it. The final record stands alone.
+// A trigger's later interim record replaces its earlier one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

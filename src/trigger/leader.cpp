@@ -63,7 +63,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           {.track = std::bind_front(&Leader::track, this),
            .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
            .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
-      records_(context, {shards_, needs_, readouts_}, log_, runs_, unsaved_, budget_,
+      records_(context, {shards_, needs_, readouts_, promises_}, log_, runs_, unsaved_, budget_,
                std::move(mandate.ledger.interim)),
       inherited_records_(std::move(mandate.ledger.ungated), records_, sessions_),
       detector_now_(readouts_.detector_now()),
@@ -208,9 +208,9 @@ void Leader::on_ripe(Trigger& trigger) {
   shards_.plan(trigger, records_.awaited_links(trigger.id), now_);
 }
 
-std::optional<TriggerId> Leader::oldest_not_called_saved() {
-  const std::optional<TriggerId> inherited = inherited_records_.first();
-  const Trigger* own = unsaved_.first();
+std::optional<TriggerId> Leader::first_not_called_saved(TriggerId from) {
+  const std::optional<TriggerId> inherited = inherited_records_.first_from(from);
+  const Trigger* own = unsaved_.after(std::max(from, TriggerId{1}) - 1);
   return own == nullptr ? inherited : std::min(own->id, inherited.value_or(own->id));
 }
 
@@ -263,7 +263,8 @@ void Leader::release_saved() {
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
 /// trigger whose record has gaps and awaits its commit gets both events at once.
 void Leader::announce_if_due(Trigger& trigger) {
-  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete) {
+  announced_ = std::min(announced_, promises_.last_acceptable());
+  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete && !trigger.is_announced) {
     trigger.is_announced = true;
     for (const Waiter waiter : trigger.waiters) {
       sessions_.tell_accepted(waiter, trigger.id);
@@ -272,11 +273,12 @@ void Leader::announce_if_due(Trigger& trigger) {
 }
 
 void Leader::announce_committed() {
-  while (announced_ < committed_ && !budget_.is_spent()) {
+  const TriggerId last = std::min(committed_, promises_.last_acceptable());
+  while (announced_ < last && !budget_.is_spent()) {
     budget_.spend(1);
     __builtin_prefetch(unsaved_.find(announced_ + 2 * prefetch_distance));
     Trigger* next = unsaved_.after(announced_);
-    announced_ = next == nullptr ? committed_ : std::min(next->id, committed_);
+    announced_ = next == nullptr ? last : std::min(next->id, last);
     if (next != nullptr) {
       announce_if_due(*next);
     }
@@ -321,14 +323,18 @@ Instant Leader::step() {
   due = std::min(due, feed_shards());
   due = std::min(due, exchange_with_shards());
   run_loop([&] { due = std::min(due, records_.end_step()); });
-  runs_.step(oldest_not_called_saved());
+  runs_.step(first_not_called_saved({}));
   if (can_judge()) {
-    due = std::min(due, volumes_.step(oldest_not_called_saved()));
+    due = std::min(due, volumes_.step());
   }
   if (run_clock_.is_set()) {
     due = std::min(due, dumps_.step(now_));
   }
-  departures_.step();
+  if (unsaved_.first() != nullptr || !log_.state().dumps.open.empty()) {
+    promises_.step(now_);
+  }
+  write_offs_.step(now_);
+  departures_.step(records_.parked());
   due = std::min(due, drains_.step());
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
@@ -494,6 +500,7 @@ TriggerStatus Leader::status() const {
   status.cut_off_readouts = readouts_.cut_off();
   dumps_.describe(status);
   status.failing_readouts = readouts_.failing();
+  status.awaited_readouts = write_offs_.status();
   status.backlog_bytes = shards_.backlog_bytes();
   const std::vector<Needs::Extent> extents = needs_.extents();
   for (ModuleId id; id.value < config.detector.modules; ++id) {

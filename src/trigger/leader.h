@@ -27,6 +27,7 @@
 #include "trigger/status_counts.h"
 #include "trigger/trigger_table.h"
 #include "trigger/volumes/volume_keeper.h"
+#include "trigger/write_offs.h"
 
 namespace pluck {
 
@@ -76,7 +77,7 @@ class Leader {
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
   void on_ripe(Trigger& trigger);
-  std::optional<TriggerId> oldest_not_called_saved();
+  std::optional<TriggerId> first_not_called_saved(TriggerId from);
   void on_commit(const LogWriter::Commit& commit);
   void release_saved();
   /// For Office::unheard_storage.
@@ -102,13 +103,15 @@ class Leader {
   ReadoutWatch readouts_;
   RunClock run_clock_;
   LogWriter log_;
+  ReadoutPromises promises_{log_, readouts_};
   Sessions sessions_;
   ConfigurationLog configuration_;
   DeadTimeLog dead_time_;
   RunControl runs_;
   Departures departures_;
   DrainWatch drains_;
-  VolumeKeeper volumes_{context_, log_, runs_, run_clock_};
+  VolumeKeeper volumes_{context_, log_, runs_, run_clock_,
+                        std::bind_front(&Leader::first_not_called_saved, this)};
   Inbox inbox_;
   Throttle throttle_{context_.world, context_.config, inbox_};
   Reprieve reprieve_{context_.config};
@@ -124,8 +127,9 @@ class Leader {
   RecordStage records_;
   InheritedRecords inherited_records_;
   DumpStage dumps_{context_,
-                   {log_, keys_, sessions_, runs_, readouts_, admission_.disks(),
+                   {log_, keys_, sessions_, runs_, readouts_, promises_, admission_.disks(),
                     std::bind_front(&RecordStage::note_recorded, &records_)}};
+  WriteOffs write_offs_{context_, {log_, promises_, admission_, records_.parked(), dumps_}};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

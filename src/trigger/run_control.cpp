@@ -256,8 +256,12 @@ Result<> RunControl::carry_out(const StartRun& command, bool repeated) {
   if (repeated && command.run <= state.run) {
     return {};
   }
-  if (state.phase != RunPhase::stopped) {
+  // One that is stopping may wait for a readout node for long.
+  if (is_open()) {
     return failure("run {} is still {}; stop it first", state.run, name_of(state.phase));
+  }
+  if (command.run <= state.run) {
+    return failure("run {} has been taken already", command.run);
   }
   if (command.run != next_run(state) || command.run.value > max_run_number) {
     return failure("run {} cannot follow run {}", command.run, state.run);

@@ -1,13 +1,15 @@
 """Accepted triggers wait for a readout node that has their samples, until it delivers or is excluded."""
 
-import time
+import subprocess
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
-from harness.client import window
+from harness.client import decision, window
 from harness.known_bugs import TRIES, known_bug, open_bug
-from harness.waiting import eventually, now, within
+from harness.waiting import PATIENCE_S, eventually, now, within
+from test_archivers import SHORT_VOLUMES, archiving, assert_each_has_all, wait_until_archived  # noqa: F401
 
 HOSTS = {
     "control": [f"{role}-{n}" for role in ("trigger", "etcd", "storage") for n in range(3)] + ["monitor-0"],
@@ -18,7 +20,7 @@ NO_BUILDER_FAR = {**HOSTS, "far": ["readout-0"], "near": ["readout-1", "builder-
 NARROW = Detector(modules=2, channels=16, sample_period_ns=100_000, buffer_s=3)
 WIDE = Detector(modules=400, links_per_module=1, channels=1, sample_period_ns=100_000, buffer_s=3)
 SCATTERED = {"count": 10, "length": MS // 2, "modules": list(range(0, 200, 2))}
-# Far longer than the buffer. Each fault ends sooner once a record has been saved in it.
+# Far longer than the buffer. Each fault ends sooner once all is saved, or the node is given up.
 FAULT_S = 25
 
 
@@ -46,18 +48,15 @@ def reasons(cluster, outcomes):
 
 
 def assert_outlasts(cluster, client, mend, seconds=FAULT_S):
-    within(cluster.allow(seconds), lambda: any(not event["complete"] for event in client.heard("saved")))
+    within(cluster.allow(seconds), lambda: client.process.poll() is not None or awaited_alarm(cluster))
     mend()
-    lacking = reasons(cluster, client.finish())
-    with known_bug():
-        assert not lacking
+    assert not reasons(cluster, client.finish())
 
 
 def drop_large_incoming_packets(cluster):
     cluster.network.drop(cluster.network.others("far"), ["far"], over_bytes=1000)
 
 
-@open_bug(910, "a silent readout node is given up with the samples that it holds")
 def test_a_cut_for_longer_than_the_buffer_costs_no_samples(running):
     cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
 
@@ -67,61 +66,74 @@ def test_a_cut_for_longer_than_the_buffer_costs_no_samples(running):
     assert_outlasts(cluster, accept_before(cut, cluster), cluster.network.heal)
 
 
-@open_bug(911, "a Keep that is larger than a packet silences its node")
+def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES, detector=NARROW)
+    pids, mends = cluster.pids("readout-0"), []
+    client = accept_before(lambda: mends.append(cluster.fail("pause", "readout-0", pids=pids)), cluster)
+    alarm = eventually(lambda: awaited_alarm(cluster), "the alarm")
+    assert "1 trigger cannot be saved without readout-0" in alarm and "`pluck exclude` of link 0" in alarm
+    assert not cluster.submit(decision("later", modules="all"))[0].last["complete"]
+    cluster.spawn("pulse", "--hz", 5, "--modules", 1)
+    eventually(lambda: cluster.status()["archived"], "a later volume to be archived")
+
+    stop = cluster.spawn("run", "stop", stderr=subprocess.PIPE)
+    assert "readout-0" in str(stop.stderr.readline())
+    cluster.start_run()
+    assert cluster.results(decision("in the next run", modules=[1])) == ["saved"]
+    cluster.pluck("run", "roll")
+    wait_until_archived(cluster, 2)
+    assert stop.poll() is None
+
+    for mend in mends:
+        mend()
+    assert not reasons(cluster, client.finish())
+    assert stop.wait(PATIENCE_S) == 0
+    wait_until_archived(cluster, 1)
+    for run in (1, 2):
+        assert_each_has_all(cluster, pair, run)
+
+
 def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):
-    for _ in range(TRIES):
-        cluster = running(detector=WIDE, hosts=HOSTS, isolated=True, settings={"detector.hold_s": 10})
+    cluster = running(detector=WIDE, hosts=HOSTS, isolated=True, settings={"detector.hold_s": 10})
 
-        def drop_and_claim():
-            cluster.network.split(["far"], cluster.network.others("far"), over_bytes=1000)
-            begins = range(now() + 2 * SECOND, now() + 4 * SECOND, 20 * MS)
-            others = cluster.client(
-                [window(f"{t}", t, t + MS, send=0, random={"count": 100}) for t in begins]
-            )
-            others.wait_for("start")
+    def drop_and_claim():
+        cluster.network.split(["far"], cluster.network.others("far"), over_bytes=1000)
+        begins = range(now() + 2 * SECOND, now() + 4 * SECOND, 20 * MS)
+        others = cluster.client([window(f"{t}", t, t + MS, send=0, random={"count": 100}) for t in begins])
+        others.wait_for("start")
 
-        assert_outlasts(cluster, accept_before(drop_and_claim, cluster, length=SECOND), cluster.network.heal)
+    assert_outlasts(cluster, accept_before(drop_and_claim, cluster, length=SECOND), cluster.network.heal)
 
 
-@open_bug(912, "the leader's large echo blocks its Keeps", always_shows=False)
 def test_a_wrong_mtu_costs_no_samples_with_no_new_claims(running):
     cluster = running(detector=WIDE, hosts=NO_BUILDER_FAR, isolated=True)
     client = accept_before(lambda: drop_large_incoming_packets(cluster), cluster, **SCATTERED)
     assert_outlasts(cluster, client, cluster.network.heal, seconds=10)
 
 
-@open_bug(913, "a readout node whose answers are late is given up")
 def test_a_very_slow_port_costs_no_samples(running):
     """Its queue holds 20 s of packets."""
-    for _ in range(TRIES):
-        cluster, mends = running(detector=NARROW, hosts=HOSTS, isolated=True), []
-        cluster.spawn("pulse", "--hz", 50, "--before", "20ms", "--random", 1)
+    cluster, mends = running(detector=NARROW, hosts=HOSTS, isolated=True), []
+    cluster.spawn("pulse", "--hz", 50, "--before", "20ms", "--random", 1)
 
-        def slow_down():
-            mends.append(cluster.network.throttle("far", mbit=0.1, sending=True))
+    def slow_down():
+        mends.append(cluster.network.throttle("far", mbit=0.1, sending=True))
 
-        assert_outlasts(
-            cluster, accept_before(slow_down, cluster, count=20), lambda: [mend() for mend in mends]
-        )
+    assert_outlasts(cluster, accept_before(slow_down, cluster, count=20), lambda: [mend() for mend in mends])
 
 
-@open_bug(914, "an exclusion does not free the triggers of a node that was given up")
 def test_excluding_a_node_that_cannot_deliver_frees_its_triggers(running):
-    for _ in range(TRIES):
-        cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
-        network = cluster.network
-        cluster.spawn("pulse", "--hz", 20, "--before", "20ms", "--modules", 1)
-        client = accept_before(lambda: network.drop(["far"], network.others("far"), over_bytes=1000), cluster)
-        logs = list(cluster.root.glob("state/logs/trigger-*"))
-        within(FAULT_S, lambda: any("readout-0 fails to deliver" in log.read_text() for log in logs))
-        time.sleep(cluster.allow(3))  # For the job that was under way to fail.
-        cluster.pluck("exclude", "--module", 0)
-        with known_bug():
-            eventually(lambda: client.heard("saved"), "the trigger to be saved", cluster.allow(5))
-        cluster.stop_run()
+    cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
+    network = cluster.network
+    cluster.spawn("pulse", "--hz", 20, "--before", "20ms", "--modules", 1)
+    client = accept_before(lambda: network.drop(["far"], network.others("far"), over_bytes=1000), cluster)
+    eventually(lambda: awaited_alarm(cluster), "the node to be given up")
+    cluster.pluck("exclude", "--module", 0)
+    eventually(lambda: client.heard("saved"), "the trigger to be saved", cluster.allow(5))
+    assert reasons(cluster, client.finish()) == {"excluded"}
+    cluster.stop_run()
 
 
-@open_bug(915, "one link's wild timestamp silences its readout node", always_shows=False)
 def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(running):
     detector = Detector(modules=4, links_per_module=1, sample_period_ns=200_000, buffer_s=3)
     cluster = running(detector=detector, settings=UDP)
@@ -129,15 +141,9 @@ def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(runnin
     with Board(cluster) as board, elsewhere:
         cluster.wait_until_healthy()
         board.packets = lambda first: [packet(0, first), packet(1, first, stamp=first | 1 << 55)]
-        begins = range(now() + SECOND, now() + FAULT_S * SECOND, 100 * MS)
-        client = cluster.client([window(f"{t}", t, t + MS) for t in begins])
-
-        def spoilt():
-            return [event for event in client.heard("saved", "refused") if not event.get("complete")]
-
-        eventually(lambda: spoilt() or client.process.poll() is not None, "the answers")
-        with known_bug():
-            assert not spoilt()
+        eventually(lambda: "ahead" in str(cluster.alarms_of("readout-0")), "the node to report the offset")
+        begins = range(now() + SECOND, now() + 9 * SECOND, 100 * MS)
+        assert not reasons(cluster, cluster.submit(*(window(f"{t}", t, t + MS) for t in begins)))
 
 
 @open_bug(916, "a request that is larger than a packet never arrives")

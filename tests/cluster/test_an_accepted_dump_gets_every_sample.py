@@ -5,10 +5,11 @@ import time
 from checker.detector import SECOND, Detector
 from checker.records import gaps
 from harness.ahead import accept_ahead
+from harness.awaited import awaited_alarm
 from harness.blobs import packs
 from harness.client import window
 from harness.known_bugs import TRIES, known_bug, open_bug
-from harness.waiting import eventually, within
+from harness.waiting import eventually, sleep_until, within
 
 LONG_HOLD = {"detector.hold_s": 40}
 
@@ -28,17 +29,15 @@ def gaps_in(cluster, client):
     return gaps(record)
 
 
-@open_bug(917, "a dump gives up a readout node within its hold")
 def test_a_readout_process_may_be_out_across_the_end_of_the_window(running):
     cluster = running(detector=thin(3), settings=LONG_HOLD)
     pids = cluster.pids("readout-1")
-    client, _ = accept_dump(cluster, 5)
+    client, begin = accept_dump(cluster, 5)
     resume = cluster.fail("pause", "readout-1", pids=pids)
-    within(30, lambda: client.heard("saved"))
+    sleep_until(begin + 6 * SECOND)
+    eventually(lambda: client.heard("saved") or awaited_alarm(cluster), "the node to be given up")
     resume()
-    lacking = gaps_in(cluster, client)
-    with known_bug():
-        assert not lacking
+    assert not gaps_in(cluster, client)
 
 
 @open_bug(918, "a dump does not wait for a paused link process")

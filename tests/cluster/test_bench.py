@@ -48,6 +48,8 @@ def test_triggers_that_need_a_dead_readout_node_are_reported_apart(configured):
     bench = cluster.spawn(*load, "--apart", "readout-1", stdout=subprocess.PIPE, text=True)
     eventually(lambda: (cluster.status()["saved"] or 0) > 0, "the load to begin")
     cluster.kill("readout-1")
+    eventually(lambda: cluster.status()["incomplete"], "new triggers to do without the node")
+    cluster.pluck("exclude", *(f"--link={link}" for link in cluster.layout.links_of_readout(1)))
     (figures,) = json_lines(subprocess.CompletedProcess([], 0, bench.communicate()[0]))
     apart = figures["apart"]
     assert bench.returncode == 0 and apart["excused_incomplete"] == figures["incomplete"] > 0

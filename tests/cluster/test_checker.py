@@ -309,7 +309,7 @@ def test_a_node_is_given_up_only_in_an_outage_as_long_as_the_buffer(
     outage = Outage("readout", range(4), moment(0), moment(back_s))
     episodes = [Episode(moment(begin), moment(end), []) for begin, end in episodes_s]
     excuses = Excuses(DETECTOR, [outage], [], episodes, [MachineStall(moment(9), moment(14), lost_ms)])
-    heard = Heard(moment(-1), moment(-0.9), moment(saved_s))
+    heard = Heard(moment(-1), moment(saved_s), moment(saved_s))
     assert excuses.allow(Gap(3, FIRST, 10, "readout_unreachable"), heard) == allowed
 
 
@@ -333,6 +333,7 @@ def test_a_node_is_given_up_only_in_an_outage_as_long_as_the_buffer(
         ("readout_unreachable", 11, None, False),
         ("readout_unreachable", 1, ("readout", range(4), 0, 4), False),
         ("readout_unreachable", 1, ("readout", range(4), 0, 11), True),
+        ("readout_unreachable", 1, ("readout", range(4), 2, 13), False),
         ("readout_unreachable", 9, ("readout", range(4), 8, 12), False),
         ("link_gap", 1, ("link", range(4), -1, 1), True),
         ("link_gap", 1, ("link", range(4), 2, 3), False),

@@ -11,6 +11,7 @@ def test_a_forced_down_waits_for_the_triggers_of_living_readout_nodes(cluster):
     first = cluster.client([window("first", now() - 50 * MS, now() + SECOND, send=0, modules=[0])])
     first.wait_for("accepted")
     cluster.kill("readout-0")
+    cluster.pluck("exclude", "--module", 0)
     first.finish()  # Its record is saved, so the dead node's claim is over.
 
     begin, last = now() + 6 * SECOND, cluster.detector.modules - 1

@@ -4,7 +4,7 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
-from harness.waiting import now
+from harness.waiting import eventually, now
 
 BUFFER_S = 8
 
@@ -43,9 +43,12 @@ def test_stalls_that_keep_coming_do_not_keep_triggers_waiting_for_a_dead_node(ru
     client.feed(window("announced", begin, begin + 10 * MS, send=now()))
     client.wait_for("accepted")
     cluster.kill("readout-0")
+    client.feed(window("not announced", begin, begin + 10 * MS, send=now()))
+    eventually(lambda: cluster.status()["accepted"] == 2, "the log to have it")
     for _ in range(5):
         resume_builders = cluster.fail("pause", "builders", pids=builder_pids)
         time.sleep(2)
         resume_builders()
         time.sleep(5)
-    assert [record["complete"] for record in cluster.objects("list", "--run", 1)] == [False]
+    complete = {record["key"]: record["complete"] for record in cluster.objects("list", "--run", 1)}
+    assert complete == {"not announced": False}

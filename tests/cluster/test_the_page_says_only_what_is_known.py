@@ -122,12 +122,10 @@ def test_the_alarm_that_asks_for_nothing_is_never_critical(running):
         assert alarm["severity"] != "critical" or not alarm["advice"].startswith("Nothing")
 
 
-@open_bug(974, "the page's top line flaps, and some of its messages are untrue")
 def test_a_tab_that_missed_a_run_is_not_told_that_it_cannot_follow_itself(running):
     cluster = running(**SMALL)
     site = Site(cluster)
     cluster.stop_run()
-    with known_bug():
-        for overview in overviews(site, 2):
-            _, text = site.request("/api/run", "POST", action="start", run=1, given_at=overview["steady_ms"])
-            assert "run 1 cannot follow run 1" not in text
+    for overview in overviews(site, 2):
+        _, text = site.request("/api/run", "POST", action="start", run=1, given_at=overview["steady_ms"])
+        assert "run 1 cannot follow run 1" not in text

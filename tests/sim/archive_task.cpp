@@ -190,7 +190,7 @@ class FillTask final : public FolderTask, private BlobTaker {
   void find_bounds(const Page& page) {
     const PageHeader& header = page.header;
     const LogState& state = header.state;
-    if (state.run < run_ && (state.phase != RunPhase::stopped || !state.draining.empty())) {
+    if (state.run < run_ && state.phase != RunPhase::stopped) {
       manifest_.pages.begin = header.number + 1;
       return;
     }

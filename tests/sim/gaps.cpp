@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "log/dumps.h"
 #include "ring/link_clock.h"
 
 namespace pluck::sim {
@@ -89,9 +90,12 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     return false;
   }
   if (gap.reason == GapReason::readout_unreachable) {
+    const Duration announced_at = trigger.announced_at.value_or(saved_at);
     return std::ranges::any_of(readout.unreachable.ranges, [&](Range<Duration> outage) {
+      // A dump is called `accepted` without the nodes that were given up before they had its order.
+      const bool is_promised = announced_at < (is_dump ? outage.begin + config_.buffer : saved_at);
       return outage.overlaps(life) && saved_at - outage.begin >= config_.buffer &&
-             outage.size() >= config_.buffer;
+             outage.size() >= config_.buffer && (!is_promised || is_written_off(trigger, gap.link, life));
     });
   }
   // A step at the very end of a frame also costs the next. The window may hold only the end of the first.
@@ -127,6 +131,22 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// By an operator, or by a leader that had cause: no log of a trial is long enough to be one.
+bool GapChecker::is_written_off(const LoggedTrigger& trigger, LinkId link, Range<Duration> life) const {
+  const auto has_write_off = [&](const LoggedPage& page) {
+    return std::ranges::any_of(page.header.state.absent_readouts, [&](const AbsentReadout& absent) {
+      return absent.readout == config_.readout_of(link) && trigger.accepted.trigger <= absent.written_off;
+    });
+  };
+  const auto has_all_dumps = [](const LoggedPage& page) {
+    return page.header.state.dumps.open.size() >= max_open_dumps;
+  };
+  const bool may_lack_room =
+      config_.archive.is_on() && (config_.storage_quota_bytes > 0 || storage_troubles_.overlaps(life));
+  return ledger_.was_ever(life, [&](const LoggedPage& page) { return page.excluded.contains(link); }) ||
+         (ledger_.was_ever(life, has_write_off) && (may_lack_room || ledger_.was_ever(life, has_all_dumps)));
 }
 
 /// If a dump was accepted under right clocks, every leader can know that these samples were still to come

@@ -3,7 +3,7 @@
 // Faults tell it of the few causes that count, which all concern links and readout nodes. Nothing that
 // happens to trigger nodes, builders, storage or etcd excuses a gap in samples that were in the buffer when a
 // client heard that their trigger was accepted. Only a dump also depends on storage, while it has no second
-// copy.
+// copy. Nor does a readout node's silence excuse one, however long it lasts (R4).
 #pragma once
 
 #include "sim/host_clock.h"
@@ -47,6 +47,7 @@ class GapChecker {
   };
 
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
+  bool is_written_off(const LoggedTrigger& trigger, LinkId link, Range<Duration> life) const;
   bool is_given_up_early(const LoggedTrigger& dump, Range<Duration> taken) const;
   Range<Duration> surely_stored(const LoggedTrigger& dump, LinkId link) const;
   RangeSet<Duration> unwritable(const Readout& readout, Range<Duration> life) const;

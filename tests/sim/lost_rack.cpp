@@ -58,6 +58,24 @@ void await_two_racks(Trial& trial, std::string_view without) {
   }
 }
 
+/// Only the triggers that its readout nodes may have acknowledged wait for an operator.
+void await_records_without(Trial& trial, const std::string& rack) {
+  trial.await("new triggers to be saved without a rack", [&] {
+    return std::ranges::all_of(trial.ledger.triggers(), [&](const auto& entry) {
+      return entry.second.saved_at ||
+             std::ranges::any_of(trial.ledger.state().absent_readouts, [&](const AbsentReadout& absent) {
+               return entry.first <= absent.acknowledged;
+             });
+    });
+  });
+  for (LinkId link; link.value < trial.config.detector.links(); ++link) {
+    if (trial.node(Role::readout, trial.config.readout_of(link)).rack == rack) {
+      trial.command(SetExcluded{{link, link + 1}, true});
+    }
+  }
+  trial.await("every trigger to be saved without a rack", [&] { return trial.ledger.unsaved() == 0; });
+}
+
 }  // namespace
 
 void cut_uplink(Trial& trial, const std::string& rack, Duration length) {
@@ -120,7 +138,7 @@ void run_lost_rack(Trial& trial) {
       }
     });
   }
-  trial.await("every trigger to be saved without a rack", [&] { return trial.ledger.unsaved() == 0; });
+  await_records_without(trial, rack);
   trial.reads_everything();
   if (leaves_two && random.chance(0.3)) {
     await_two_racks(trial, rack);

@@ -5,7 +5,7 @@ import {count} from './format.js';
 
 /** The phases in which each button works. */
 const actions = {
-  start: ['stopped'],
+  start: ['stopped', 'stopping'],
   pause: ['running'],
   resume: ['paused'],
   stop: ['running', 'paused'],

@@ -151,6 +151,15 @@ bool Admission::is_crowded() const {
   return shares_[0].triggers >= shares_[0].max_triggers / 4 * 3;
 }
 
+bool Admission::is_crowded_by_parked() const {
+  const Share& common = shares_[0];
+  return (is_crowded() && needs_.parked_triggers() >= common.max_triggers / 2) ||
+         (needs_.parked_windows() >= common.max_windows / 2 &&
+          std::ranges::any_of(std::views::iota(0U, context_.config.detector.modules), [&](uint32_t module) {
+            return !needs_.has_fewer_windows(ModuleId{module}, common.max_windows);
+          }));
+}
+
 /// Triggers that wait for a silent node must leave the others some of the places.
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
   return (is_crowded() && !modules_.is_reachable(module) && !has_own_room(share)) ||

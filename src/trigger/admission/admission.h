@@ -73,6 +73,8 @@ class Admission {
   };
   std::optional<DeadCause> busy_everywhere(Asker asker = {}) const;
   bool is_busy(ModuleId module, Asker asker = {}) const;
+  /// Whether places are short, and the triggers that wait for unreachable nodes have half of them.
+  bool is_crowded_by_parked() const;
   /// Of the normal class, in the group where it is shortest.
   Duration least_wait() const { return least_wait_; }
   /// By so many samples.

@@ -5,6 +5,7 @@
 
 #include "format/trigger_messages.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/record/parked_drafts.h"
 #include "trigger/trigger_table.h"
 
 namespace pluck {
@@ -19,7 +20,7 @@ class Departures {
 
   void begin(Peer peer, uint64_t tag, const Depart& depart);
   bool is_closed(ModuleId module) const { return is_closed_[module.value]; }
-  void step();
+  void step(const ParkedDrafts& parked);
 
  private:
   struct Departure {
@@ -28,9 +29,11 @@ class Departures {
     std::vector<ModuleId> modules;
     TriggerId last_accepted;
     LogWriter::Mark mark;
+    TriggerId passed;  ///< The triggers up to this one need nothing more of the host.
   };
 
   void close_modules();
+  bool is_needed(Departure& departure, const ParkedDrafts& parked);
 
   TriggerContext context_;
   LogWriter& log_;

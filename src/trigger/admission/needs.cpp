@@ -76,16 +76,43 @@ ModuleList Needs::modules_left(const Trigger& trigger, const SharedLinks& awaite
 
 void Needs::narrow(Trigger& trigger, const SharedLinks& awaited) {
   const ModuleList left = modules_left(trigger, awaited);
+  const SharedLinks before = narrowed_to(trigger.id);
+  set_parked(trigger, false);
   if (trigger.is_counted) {
     ModuleList freed;
-    std::ranges::set_difference(trigger.modules, left, std::back_inserter(freed));
+    std::ranges::set_difference(before != nullptr ? modules_left(trigger, before) : trigger.modules, left,
+                                std::back_inserter(freed));
     all_.counted_.remove(whole_frames(trigger.samples), freed);
   } else {
     add_uncounted(trigger, -1);
     add_counted(trigger, left);
   }
-  narrowed_.emplace(trigger.id, awaited);
-  add_narrowed(trigger, 1);
+  narrowed_[trigger.id] = {awaited};
+  add_narrowed(trigger, before == nullptr ? 1 : 0);
+}
+
+SharedLinks Needs::narrowed_to(TriggerId id) const {
+  const auto found = narrowed_.find(id);
+  return found == narrowed_.end() ? nullptr : found->second.awaited;
+}
+
+void Needs::set_parked(const Trigger& trigger, bool is_parked) {
+  const auto found = narrowed_.find(trigger.id);
+  if (found == narrowed_.end() || std::exchange(found->second.is_parked, is_parked) == is_parked) {
+    return;
+  }
+  const SampleRange frames = whole_frames(trigger.samples);
+  const ModuleList left = modules_left(trigger, found->second.awaited);
+  (is_parked ? all_.counted_ : parked_).remove(frames, left);
+  (is_parked ? parked_ : all_.counted_).add(frames, left);
+  if (!shares_.empty() && is_parked) {
+    shares_[trigger.share].counted_.remove(frames, trigger.modules);
+  } else if (!shares_.empty()) {
+    shares_[trigger.share].counted_.add(frames, trigger.modules);
+  }
+  const int64_t sign = is_parked ? 1 : -1;
+  parked_triggers_ += sign;
+  parked_windows_ += sign * std::ssize(trigger.modules);
 }
 
 void Needs::add_narrowed(const Trigger& trigger, int64_t sign) {
@@ -104,6 +131,7 @@ void Needs::remove(const Trigger& trigger) {
     add_uncounted(trigger, -1);
     return;
   }
+  set_parked(trigger, false);
   const SampleRange frames = whole_frames(trigger.samples);
   if (!shares_.empty()) {
     shares_[trigger.share].counted_.remove(frames, trigger.modules);
@@ -113,7 +141,7 @@ void Needs::remove(const Trigger& trigger) {
     all_.counted_.remove(frames, trigger.modules);
     return;
   }
-  all_.counted_.remove(frames, modules_left(trigger, narrowed.mapped()));
+  all_.counted_.remove(frames, modules_left(trigger, narrowed.mapped().awaited));
   add_narrowed(trigger, -1);
   if (narrowed_.empty()) {
     narrowed_.rehash(0);
@@ -175,6 +203,9 @@ int64_t Needs::total_size() {
   for (const Account& share : shares_) {
     share.counted_.total_size();  // This frees what it has noted of saved triggers.
   }
+  if (parked_.most_total_size() > 0) {
+    parked_.total_size();  // This keeps its bound close.
+  }
   const int64_t counted = all_.counted_.total_size();
   PLUCK_CHECK(counted <= audited + charged_since);
   return most_total_size();
@@ -182,7 +213,8 @@ int64_t Needs::total_size() {
 
 int64_t Needs::most_total_size() const {
   const auto [audited, charged_since] = shards_.size_bound();
-  return std::min(all_.counted_.most_total_size() + all_.all_uncounted_, audited + charged_since);
+  return std::min(all_.counted_.most_total_size() + all_.all_uncounted_ + parked_.most_total_size(),
+                  audited + charged_since);
 }
 
 Needs::Hulls Needs::hulls_from(const Trigger* trigger) const {

@@ -73,8 +73,14 @@ class Needs {
   /// Triggers are added in ascending order, once the shards are charged with them. It sets
   /// Trigger::new_bytes.
   void add(Trigger& trigger);
-  /// The trigger goes on counting on the modules of these links, whose nodes may come back to a stall.
+  /// The trigger goes on counting on the modules of these links, whose nodes may come back to a stall. A
+  /// later call may name fewer.
   void narrow(Trigger& trigger, const SharedLinks& awaited);
+  /// Null if it is not narrowed.
+  SharedLinks narrowed_to(TriggerId id) const;
+  /// For a narrowed trigger, while all nodes of its links are unreachable. Those keep nothing for new
+  /// triggers, so it takes no hold from them. It still needs its room on the disks.
+  void set_parked(const Trigger& trigger, bool is_parked);
   void remove(const Trigger& trigger);
 
   const Account& all() const { return all_; }
@@ -95,6 +101,8 @@ class Needs {
 
   /// Of all triggers, once for each of their modules.
   int64_t windows() const { return windows_; }
+  int64_t parked_windows() const { return parked_windows_; }
+  int64_t parked_triggers() const { return parked_triggers_; }
   /// Whether each of the module's nodes has fewer windows claimed than this.
   bool has_fewer_windows(ModuleId module, int64_t limit) const {
     return windows_ < limit || most_windows_at(module) < limit;
@@ -102,6 +110,11 @@ class Needs {
 
  private:
   using Hulls = std::vector<SampleRange>;  ///< Of the uncounted windows, by module.
+
+  struct Narrowed {
+    SharedLinks awaited;
+    bool is_parked = false;
+  };
 
   /// For this trigger and the rest of its block of numbers.
   Hulls hulls_from(const Trigger* trigger) const;
@@ -123,7 +136,10 @@ class Needs {
   const Shards& shards_;
   Account all_;
   std::vector<Account> shares_;
-  absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
+  absl::flat_hash_map<TriggerId, Narrowed> narrowed_;
+  Demand parked_{detector_.modules};
+  int64_t parked_windows_ = 0;
+  int64_t parked_triggers_ = 0;
   /// By block, until it changes. So the triggers that wait for a dead host are not gone through for each
   /// status.
   mutable absl::flat_hash_map<uint64_t, Hulls> known_hulls_;

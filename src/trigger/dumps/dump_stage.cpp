@@ -32,7 +32,7 @@ DumpStage::DumpStage(const TriggerContext& context, Parts parts)
     : parts_(std::move(parts)),
       log_(parts_.log),
       modules_(context.config.detector.modules),
-      book_(context, log_, parts_.readouts),
+      book_(context, log_, parts_.readouts, parts_.promises),
       admission_(context, log_, parts_.readouts, book_, parts_.disks) {
   for (const OpenDump& dump : log_.state().dumps.open) {
     track(dump);
@@ -65,7 +65,24 @@ std::optional<Refusal> DumpStage::check(const Candidate& candidate, DetectorTime
         RefusalReason::too_large,
         fmt::format("a dump's decision has at most {} KiB, with its hits", max_dump_decision_bytes >> 10)};
   }
-  return admission_.check(as_next(candidate), now);
+  std::optional<Refusal> refusal = admission_.check(as_next(candidate), now);
+  if (const size_t open = log_.state().dumps.open.size();
+      refusal && refusal->reason == RefusalReason::busy && open > 0 && waiting().dumps == open) {
+    was_crowded_out_ = true;
+  }
+  return refusal;
+}
+
+DumpStage::Waiting DumpStage::waiting() const {
+  Waiting waiting;
+  for (const OpenDump& dump : log_.state().dumps.open) {
+    const std::vector<ShareBook::Share>& shares = book_.volumes().at(volume_of(dump)).shares;
+    for (const ShareBook::Share& share : shares | std::views::filter(&ShareBook::Share::is_awaited)) {
+      waiting.readouts.insert(share.plan.order.share.readout);
+    }
+    waiting.dumps += std::ranges::any_of(shares, &ShareBook::Share::is_awaited) ? 1 : 0;
+  }
+  return waiting;
 }
 
 /// The orders do not wait for the commit, since the oldest samples are about to go.

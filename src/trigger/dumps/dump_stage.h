@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "trigger/dumps/dump_admission.h"
 #include "trigger/run_control.h"
@@ -28,9 +29,16 @@ class DumpStage {
     Sessions& sessions;
     const RunControl& runs;
     const ReadoutWatch& readouts;
+    const ReadoutPromises& promises;
     DiskRoom& disks;
     /// For a complete record (R2).
     std::function<void(const Trigger&)> on_recorded;
+  };
+
+  /// The dumps that wait for unreachable nodes.
+  struct Waiting {
+    std::set<uint32_t> readouts;
+    size_t dumps = 0;
   };
 
   DumpStage(const TriggerContext& context, Parts parts);
@@ -45,6 +53,9 @@ class DumpStage {
   void on_reports(uint32_t writer, DumpReports reports) { book_.on_reports(writer, std::move(reports)); }
   Instant step(Instant now) { return now < due_ ? due_ : review(); }
 
+  Waiting waiting() const;
+  /// Whether a dump has been `busy` since the last call, while only waiting ones were open.
+  bool take_was_crowded_out() { return std::exchange(was_crowded_out_, false); }
   void describe(TriggerStatus& status) const;
 
  private:
@@ -75,6 +86,7 @@ class DumpStage {
   DumpAdmission admission_;
   std::map<TriggerId, Unanswered> unanswered_;
   Instant due_{};
+  bool was_crowded_out_ = false;
 };
 
 }  // namespace pluck

@@ -25,10 +25,12 @@ std::optional<std::vector<const ShareContents*>> ShareBook::Volume::contents() c
   return all;
 }
 
-ShareBook::ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts)
+ShareBook::ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts,
+                     const ReadoutPromises& promises)
     : context_(context),
       log_(log),
       readouts_(readouts),
+      promises_(promises),
       lines_(context),
       held_(context.config.nodes_of(Role::readout).size()) {
   for (const OpenDump& dump : log.state().dumps.open) {
@@ -55,10 +57,13 @@ void ShareBook::plan(VolumeId id) {
   volume.accepted = before.accepted;
   volume.passed = before.passed;
   volume.ordered = before.ordered;
+  bool is_written = true;
   for (const OpenDump& dump : state.dumps.open) {
     if (volume_of(dump) == id) {
       volume.accepted = volume.accepted.value_or(std::pair(context_.world.now(), dump.accepted_at));
       volume.ordered.add(dump.ordered);
+      volume.last_dump = dump.accepted.trigger;
+      is_written = is_written && dump.written_at;
       if (dump.written_at) {
         volume.passed = std::max(volume.passed, detector_of(dump).time_of(samples_of(dump).end));
       }
@@ -69,7 +74,8 @@ void ShareBook::plan(VolumeId id) {
   }
   for (PlannedShare& planned : plan_shares(state.dumps.open, id, context_.config.ring_length())) {
     ShareReport report = progress[planned.order.share];
-    volume.shares.push_back({.plan = std::move(planned), .report = std::move(report)});
+    volume.shares.push_back(
+        {.plan = std::move(planned), .has_written = is_written, .report = std::move(report)});
   }
   for (Share& share : volume.shares) {
     choose_holder(volume, share);
@@ -86,10 +92,23 @@ Duration ShareBook::time_left(const Volume& volume, const Share& share) const {
   return std::min(share.plan.end - reached, volume.ends_by - now);
 }
 
+/// Whether its node may hold samples for it that are on no disk, and are still wanted.
+bool ShareBook::is_owed(const Volume& volume, const Share& share) const {
+  const uint32_t own = share.plan.order.share.readout;
+  const auto is_excluded = [this](const Piece& piece) {
+    return (RangeSet<LinkId>{{piece.links}} - log_.state().excluded).empty();
+  };
+  return volume.ordered.contains(own) && !share.has_written &&
+         !promises_.is_written_off(own, volume.last_dump) &&
+         !std::ranges::all_of(share.plan.order.wanted, is_excluded);
+}
+
 void ShareBook::choose_holder(const Volume& volume, Share& share) {
   const uint32_t own = share.plan.order.share.readout;
   const bool is_over = time_left(volume, share) <= 0s;
-  share.is_given_up = !volume.has_rings || readouts_.is_given_up(own);
+  share.is_awaited =
+      volume.has_rings && readouts_.is_given_up(own) && !share.is_abandoned && is_owed(volume, share);
+  share.is_given_up = !volume.has_rings || (readouts_.is_given_up(own) && !share.is_awaited);
   share.is_abandoned = !volume.has_rings || (share.is_given_up && is_over);
   if (share.is_abandoned && !volume.ordered.contains(own)) {
     if (share.holder || !share.report.contents) {
@@ -143,6 +162,9 @@ void ShareBook::on_reports(uint32_t writer, DumpReports reports) {
       Volume& volume = volumes_.at(report.share.volume);
       if (report.is_written && !held->second->is_abandoned) {
         volume.passed = std::max(volume.passed, held->second->plan.end);
+      }
+      if (writer == report.share.readout) {
+        held->second->has_written = report.is_written;
       }
       volume.ordered.add({report.share.readout, report.share.readout + 1});
       held->second->report = std::move(report);

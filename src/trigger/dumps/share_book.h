@@ -5,15 +5,16 @@
 #include "trigger/commit/log_writer.h"
 #include "trigger/dumps/dump_plan.h"
 #include "trigger/dumps/writer_lines.h"
-#include "trigger/peers/readout_watch.h"
+#include "trigger/peers/readout_promises.h"
 
 namespace pluck {
 
 /// The shares of the open dumps: who has the order for each, and what that node has last said of it.
 ///
-/// A share is its own readout node's. If that is given up (R4) and the window is over, another node stands
-/// in, which sees to what was stored and lists the rest as gaps. The share goes back if its own node answers
-/// before the record is logged. A report counts only if it answers the order as it stands.
+/// A share is its own readout node's. It is given up once that has long been silent, unless the node may hold
+/// samples for it that are neither excluded nor written off (R4). When the window is over too, another node
+/// stands in, which sees to what was stored and lists the rest as gaps. The share goes back if its own node
+/// answers before the record is logged. A report counts only if it answers the order as it stands.
 ///
 /// A stand-in waits for the dead host's disk (S2). So there is none if the host never took the order.
 class ShareBook {
@@ -21,7 +22,9 @@ class ShareBook {
   struct Share {
     PlannedShare plan;
     std::optional<uint32_t> holder;
-    uint64_t ordered_in = 0;  ///< A serial.
+    uint64_t ordered_in = 0;   ///< A serial.
+    bool has_written = false;  ///< Its own node has said that all of it is on a disk.
+    bool is_awaited = false;   ///< Its node has long been silent, and yet it is not given up.
     bool is_given_up = false;
     bool is_abandoned = false;  ///< It is given up, and the window is over.
     ShareReport report;
@@ -33,6 +36,7 @@ class ShareBook {
     std::optional<std::pair<Instant, DetectorTime>> accepted;
     DetectorTime passed;  ///< A time that some host has written up to.
     bool has_rings = true;
+    TriggerId last_dump;
     /// The readout nodes that have had an order for any of its dumps, and so may have stored some of each.
     RangeSet<uint32_t> ordered;
 
@@ -43,7 +47,8 @@ class ShareBook {
     std::optional<std::vector<const ShareContents*>> contents() const;
   };
 
-  ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts);
+  ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts,
+            const ReadoutPromises& promises);
 
   /// Call it whenever the log's state has gained or lost dumps of this volume.
   void plan(VolumeId id);
@@ -58,6 +63,7 @@ class ShareBook {
 
  private:
   Duration time_left(const Volume& volume, const Share& share) const;
+  bool is_owed(const Volume& volume, const Share& share) const;
   void choose_holder(const Volume& volume, Share& share);
   std::optional<uint32_t> find_stand_in(const Share& share) const;
   void assign(Share& share, std::optional<uint32_t> holder);
@@ -66,6 +72,7 @@ class ShareBook {
   TriggerContext context_;
   const LogWriter& log_;
   const ReadoutWatch& readouts_;
+  const ReadoutPromises& promises_;
   WriterLines lines_;
   std::map<VolumeId, Volume> volumes_;
   std::vector<std::map<ShareName, Share*>> held_;  ///< By holder.

@@ -111,12 +111,12 @@ void ClaimBook::count_awaiting(const SharedLinks& awaited, int64_t sign) {
 }
 
 void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
-  const bool is_new = narrowed_.emplace(trigger.id, awaited).second;
-  PLUCK_CHECK(is_new);
   count_awaiting(awaited, 1);
   const SampleRange frames = whole_frames(trigger.samples);
   narrowed_demand_.add(frames, modules_with(*awaited, trigger.modules, config_.detector));
-  demand_.remove(frames, trigger.modules, trigger.id);
+  windows_ += std::ssize(trigger.modules);
+  release(trigger);
+  narrowed_.emplace(trigger.id, awaited);
 }
 
 /// The exact size costs a microsecond for each module, so a bound stands in for it until that has doubled.
@@ -126,10 +126,11 @@ int64_t ClaimBook::size() {
   return demand_.most_total_size() + narrowed_demand_.most_total_size();
 }
 
-std::vector<ModuleId> ClaimBook::overfull_modules() const {
+std::vector<ModuleId> ClaimBook::overfull_modules(
+    absl::FunctionRef<bool(uint32_t readout)> is_waited_for) const {
   std::vector<ModuleId> modules;
   for (const uint32_t index : own_) {
-    if (const Readout& readout = readouts_[index]; readout.is_overfull) {
+    if (const Readout& readout = readouts_[index]; readout.is_overfull && is_waited_for(index)) {
       modules.insert(modules.end(), readout.modules.begin(), readout.modules.end());
     }
   }

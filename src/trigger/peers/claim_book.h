@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <memory>
@@ -44,14 +45,15 @@ class ClaimBook {
   /// the number of samples, over all modules, that no other trigger claims.
   int64_t claim(const TriggerPart& trigger);
   void release(const TriggerPart& trigger);
-  /// Leaves the trigger's claims only on the nodes of these links, once its interim record is committed.
+  /// Leaves the trigger's claims only on the nodes of these links, once its interim record is committed. A
+  /// later call may name fewer.
   void narrow(const TriggerPart& trigger, const SharedLinks& awaited);
   /// The triggers up to this one that are not claimed by now have no part here.
   void note_numbered(TriggerId last) { claimed_ = last; }
   /// At least the samples that are needed, over all modules.
   int64_t size();
-  /// Those of the overfull nodes, once for each.
-  std::vector<ModuleId> overfull_modules() const;
+  /// Those of the overfull nodes that new triggers wait for, once for each.
+  std::vector<ModuleId> overfull_modules(absl::FunctionRef<bool(uint32_t readout)> is_waited_for) const;
 
   size_t modules_on(uint32_t readout) const { return readouts_[readout].modules.size(); }
   Keep next_keep(uint32_t index);

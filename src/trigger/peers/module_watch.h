@@ -18,13 +18,14 @@ namespace pluck {
 struct ReadoutState {
   Kept last;  ///< Its latest answer.
   uint64_t answers = 0;
+  TriggerId acknowledged;  ///< The highest Kept::through of those.
   Instant answered_at;
   /// When the samples were taken that were due as it answered. For a node that has not answered this leader,
   /// since when the one before may not have heard from it.
   Instant read_at;
   /// Since when it has not answered on any route, once that is longer than a node that works ever takes.
   std::optional<Instant> silent_since;
-  bool is_out = false;  ///< Whether it has been silent for so long that records no longer wait for it.
+  bool is_out = false;  ///< Whether it has been silent for so long that new triggers no longer wait for it.
   /// It has long been answering the leader, but no builder reaches it. Records wait, since it keeps their
   /// samples.
   bool is_cut_off = false;

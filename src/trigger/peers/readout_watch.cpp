@@ -92,7 +92,7 @@ void ReadoutWatch::on_answer(ReadoutAnswer answer) {
   }
   ReadoutState& readout = readouts_[index];
   if (std::exchange(readout.work, work).is_given_up != work.is_given_up) {
-    spdlog::warn("records {} for the samples that {} fails to deliver",
+    spdlog::warn("new records {} for the samples that {} fails to deliver",
                  work.is_given_up ? "no longer wait" : "wait again", nodes_[index].name);
   }
   if (kept.reuses != readout.last.reuses) {
@@ -109,6 +109,7 @@ void ReadoutWatch::on_answer(ReadoutAnswer answer) {
     modules_.note_new_rings(index, before, served_since(readout));
   }
   ++readout.answers;
+  readout.acknowledged = std::max(readout.acknowledged, readout.last.through);
   modules_.note_losses(readout);
 }
 
@@ -205,7 +206,7 @@ void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
       clock_.forget(node.index);
     }
     if (std::exchange(readout.is_out, is_out) != is_out) {
-      spdlog::warn("records {} for {}", is_out ? "no longer wait" : "wait again", node.name);
+      spdlog::warn("new records {} for {}", is_out ? "no longer wait" : "wait again", node.name);
       outs_changed = true;
     }
   }

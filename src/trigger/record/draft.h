@@ -16,6 +16,7 @@ struct Draft {
     nodes_word,      ///< Whether its timestamps were used twice (R2).
     second_fetch,    ///< A node with one of its packs has come into doubt (B2).
     mending,         ///< The same, but the PackMender is tried first.
+    absent_node,     ///< It lacks only `links`, and a node of those has promised its samples (R4).
     entry,           ///< Its place in the log. It is final from here on.
     commit,
     copies,  ///< It is committed, but a pack may lack a copy (B2).

@@ -56,8 +56,9 @@ void InheritedRecords::on_passed(RecordStage::Passed passed) {
   }
 }
 
-std::optional<TriggerId> InheritedRecords::first() const {
-  return in_stage_.empty() ? std::nullopt : std::optional(in_stage_.begin()->first);
+std::optional<TriggerId> InheritedRecords::first_from(TriggerId id) const {
+  const auto found = in_stage_.lower_bound(id);
+  return found == in_stage_.end() ? std::nullopt : std::optional(found->first);
 }
 
 }  // namespace pluck

@@ -26,8 +26,8 @@ class InheritedRecords {
   /// For a retry of any trigger whose record is committed.
   void tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps);
   void on_passed(RecordStage::Passed passed);
-  /// The oldest that is in the stage.
-  std::optional<TriggerId> first() const;
+  /// Of those that are in the stage.
+  std::optional<TriggerId> first_from(TriggerId id) const;
 
  private:
   struct Retry {

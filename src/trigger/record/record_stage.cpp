@@ -17,6 +17,15 @@ constexpr Duration longest_round_interval = 250ms;
 constexpr size_t most_compared_gaps = 4096;
 constexpr size_t most_remembered_sets = 256;
 
+/// For the links that were excluded after their job, which ends the wait for their node.
+void name_excluded(std::vector<Gap>& missing, const RangeSet<LinkId>& excluded) {
+  for (Gap& gap : excluded.empty() ? std::span<Gap>() : missing) {
+    if (gap.reason == GapReason::readout_unreachable && excluded.contains(gap.link)) {
+      gap.reason = GapReason::excluded;
+    }
+  }
+}
+
 }  // namespace
 
 RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
@@ -68,7 +77,7 @@ void RecordStage::on_piece(Trigger& trigger, RecordPiece&& piece) {
   if (awaited != nullptr) {
     // An interim record ends claims. They must last if anything may yet be fetched again, or if the record
     // would have gaps that an earlier fetch lacks.
-    if (earlier == fetching_.end() && nodes_back(missing).empty() && !breaks_promise(trigger, missing) &&
+    if (earlier == fetching_.end() && nodes_back(missing).empty() && nodes_that_owe(id, missing).empty() &&
         !mender_.is_in_doubt(packs, trigger.packs_since)) {
       log_.append_interim(id, packs, std::move(missing), awaited);
     }
@@ -110,8 +119,11 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   if (!draft.missing.empty() && !nodes_back(draft.missing).empty()) {
     return Awaits::returned_links;
   }
-  if (!draft.missing.empty() && breaks_promise(*unsaved_.find(draft.id), draft.missing)) {
-    return Awaits::nodes_word;
+  const auto is_owed = [&] {
+    return !draft.missing.empty() && !nodes_that_owe(draft.id, draft.missing).empty();
+  };
+  if (draft.awaits == Awaits::absent_node && is_owed()) {
+    return Awaits::absent_node;
   }
   if (draft.first != nullptr) {
     draft.end_second_fetch();
@@ -129,11 +141,12 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
     const bool is_dear = draft.missing.size() > most_compared_gaps || sources_.shards.is_room_short();
     return is_dear ? Awaits::mending : Awaits::second_fetch;
   }
-  return Awaits::entry;
+  // This comes last, since it ends the claims on the other nodes as a record does.
+  return is_owed() ? Awaits::absent_node : Awaits::entry;
 }
 
 std::optional<RecordStage::Passed> RecordStage::advance(Draft& draft) {
-  draft.awaits = awaits(draft);
+  const Awaits before = std::exchange(draft.awaits, awaits(draft));
   switch (draft.awaits) {
     case Awaits::returned_links:
       draft.links = links_of(nodes_back(draft.missing));
@@ -144,7 +157,11 @@ std::optional<RecordStage::Passed> RecordStage::advance(Draft& draft) {
       sources_.shards.forget_doubted();
       fetch(std::move(draft));
       return std::nullopt;
+    case Awaits::absent_node:
+      park(std::move(draft), before != Awaits::absent_node);
+      return std::nullopt;
     case Awaits::entry:
+      name_excluded(draft.missing, log_.state().excluded);
       log(std::move(draft));
       return std::nullopt;
     case Awaits::nothing:
@@ -168,15 +185,15 @@ Verdict RecordStage::judge(const Draft& draft) {
   return mender_.judge(draft.packs, draft.id, draft.packs_since);
 }
 
-/// Those that the gaps blame, but that are no longer given up.
-std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) const {
+std::set<uint32_t> RecordStage::nodes_blamed(const std::vector<Gap>& missing,
+                                             absl::FunctionRef<bool(uint32_t, LinkId)> is_wanted) const {
   const Config& config = context_.config;
   const size_t readouts = sources_.readouts.modules().readouts().size();
   std::set<uint32_t> nodes;
   for (const Gap& gap : missing) {
     if (gap.reason == GapReason::readout_unreachable && !gap.range.empty()) {
       if (const uint32_t node = deal(gap.link, config.detector, config.layout, readouts);
-          !sources_.readouts.is_unreachable(node)) {
+          is_wanted(node, gap.link)) {
         nodes.insert(node);
       }
     }
@@ -184,14 +201,17 @@ std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) cons
   return nodes;
 }
 
-/// A node that delivers nothing, but answers, still has the samples of the triggers that were called
-/// `accepted`.
-bool RecordStage::breaks_promise(const Trigger& trigger, const std::vector<Gap>& missing) const {
-  const bool may_be_promised = trigger.is_announced || trigger.id <= inherited_through_;
-  return may_be_promised && std::ranges::any_of(missing, [this](const Gap& gap) {
-           return gap.reason == GapReason::readout_unreachable && !gap.range.empty() &&
-                  !sources_.readouts.is_given_up(context_.config.readout_of(gap.link));
-         });
+/// Those that the gaps blame, but that are no longer given up.
+std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) const {
+  return nodes_blamed(
+      missing, [this](uint32_t node, LinkId /*link*/) { return !sources_.readouts.is_unreachable(node); });
+}
+
+/// Those that the gaps blame, and that may still hold the samples for this trigger.
+std::set<uint32_t> RecordStage::nodes_that_owe(TriggerId id, const std::vector<Gap>& missing) const {
+  return nodes_blamed(missing, [&](uint32_t node, LinkId link) {
+    return sources_.promises.is_promised(node, id) && !log_.state().excluded.contains(link);
+  });
 }
 
 SharedLinks RecordStage::links_of(const std::set<uint32_t>& nodes) {
@@ -210,7 +230,24 @@ void RecordStage::fetch(Draft&& draft) {
   Trigger& trigger = *unsaved_.find(draft.id);
   const auto [entry, is_new] = fetching_.emplace(trigger.id, std::move(draft));
   PLUCK_CHECK(is_new);
+  sources_.needs.set_parked(trigger, false);
   sources_.shards.plan(trigger, entry->second.links, context_.world.now());
+}
+
+void RecordStage::park(Draft&& draft, bool is_new) {
+  ParkedDrafts::Nodes nodes{
+      nodes_blamed(draft.missing, [](uint32_t /*node*/, LinkId /*link*/) { return true; }),
+      nodes_that_owe(draft.id, draft.missing)};
+  budget_.spend_on_trigger(draft.missing.size());
+  if (is_new) {
+    draft.links = links_of(nodes.blamed);
+    std::vector<Gap> others;
+    std::ranges::copy_if(draft.missing, std::back_inserter(others), [&](const Gap& gap) {
+      return !gap.range.empty() && !draft.links->contains(gap.link);
+    });
+    log_.append_interim(draft.id, draft.packs, std::move(others), draft.links);
+  }
+  parked_.add(std::move(draft), std::move(nodes));
 }
 
 void RecordStage::log(Draft&& draft) {
@@ -292,21 +329,36 @@ std::optional<RecordStage::Passed> RecordStage::take_saved() {
     passed = advance(waiting_.front());
     waiting_.pop_front();
   }
+  for (std::optional<Draft> due; !passed && !budget_.is_spent() && (due = parked_.take_due());) {
+    budget_.spend_on_trigger(due->missing.size());
+    advance(*due);
+  }
   return passed;
 }
 
 void RecordStage::narrow_claims() {
   for (; !to_narrow_.empty() && !budget_.is_spent(); to_narrow_.pop_front()) {
-    if (Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
-      sources_.shards.narrow(*trigger, to_narrow_.front().second);
-      sources_.needs.narrow(*trigger, to_narrow_.front().second);
-      budget_.spend_on_trigger(trigger->modules.size());
+    auto& [id, awaited] = to_narrow_.front();
+    Trigger* trigger = unsaved_.find(id);
+    if (trigger == nullptr) {
+      continue;
     }
+    const Draft* parked = parked_.find(id);
+    const bool is_parked = parked != nullptr && *parked->links == *awaited;
+    // No claim that has ended begins again.
+    if (const SharedLinks before = sources_.needs.narrowed_to(id); before && !(*awaited - *before).empty()) {
+      awaited = std::make_shared<const RangeSet<LinkId>>(*awaited & *before);
+    }
+    sources_.shards.narrow(*trigger, awaited);
+    sources_.needs.narrow(*trigger, awaited);
+    sources_.needs.set_parked(*trigger, is_parked);
+    budget_.spend_on_trigger(trigger->modules.size());
   }
 }
 
 Instant RecordStage::end_step() {
-  const bool has_more_gaps = append_page_of_gaps();
+  const bool are_parked_due = parked_.review();
+  const bool has_more = append_page_of_gaps() || are_parked_due;
   const Instant now = context_.world.now();
   for (; next_uncommitted_ < appended_.size(); ++next_uncommitted_) {
     if (budget_.is_spent()) {
@@ -316,7 +368,7 @@ Instant RecordStage::end_step() {
   }
   next_uncommitted_ = SIZE_MAX;
   if (!mends_uncommitted_ && waiting_.empty() && context_.blobs.last_doubt() < round_began_) {
-    return has_more_gaps ? now : never;
+    return has_more ? now : never;
   }
   const Instant next_round = round_began_ + std::clamp(interval_per_draft * std::ssize(waiting_),
                                                        round_interval, longest_round_interval);
@@ -327,7 +379,7 @@ Instant RecordStage::end_step() {
     mends_uncommitted_ = false;
     return now;
   }
-  return has_more_gaps ? now : next_round;
+  return has_more ? now : next_round;
 }
 
 RangeSet<PageNumber> RecordStage::ungated_pages() const {

@@ -9,6 +9,7 @@
 #include "trigger/peers/readout_watch.h"
 #include "trigger/record/draft.h"
 #include "trigger/record/pack_mender.h"
+#include "trigger/record/parked_drafts.h"
 #include "trigger/record/recorded_times.h"
 #include "trigger/run_control.h"
 #include "trigger/shard/shards.h"
@@ -29,6 +30,7 @@ class RecordStage {
     Shards& shards;
     Needs& needs;
     const ReadoutWatch& readouts;
+    const ReadoutPromises& promises;
   };
   struct Passed {
     TriggerId id;
@@ -67,6 +69,7 @@ class RecordStage {
   bool withholds() const { return !waiting_.empty(); }
   /// Those of the committed records that are not called `saved` yet.
   RangeSet<PageNumber> ungated_pages() const;
+  const ParkedDrafts& parked() const { return parked_; }
   const RecordedTimes& recorded() const { return recorded_; }
   /// Has each record that any leader has called `saved` with a lost pack.
   const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
@@ -78,10 +81,15 @@ class RecordStage {
   /// Moves the draft to where it waits, unless it is saved.
   std::optional<Passed> advance(Draft& draft);
   PackMender::Verdict judge(const Draft& draft);
+  /// The nodes of the unreachable samples, if `is_wanted` holds for a link of theirs among those.
+  std::set<uint32_t> nodes_blamed(const std::vector<Gap>& missing,
+                                  absl::FunctionRef<bool(uint32_t node, LinkId link)> is_wanted) const;
   std::set<uint32_t> nodes_back(const std::vector<Gap>& missing) const;
-  bool breaks_promise(const Trigger& trigger, const std::vector<Gap>& missing) const;
+  std::set<uint32_t> nodes_that_owe(TriggerId id, const std::vector<Gap>& missing) const;
   SharedLinks links_of(const std::set<uint32_t>& nodes);
   void fetch(Draft&& draft);
+  /// One that is new gets an interim record, since any earlier one may await further nodes.
+  void park(Draft&& draft, bool is_new);
   void log(Draft&& draft);
   void await_commit(Draft&& draft);
   /// True if it has, and more are left.
@@ -96,9 +104,10 @@ class RecordStage {
   TriggerId inherited_through_ = trigger_id(log_.state().run, log_.state().counts.accepted);
   PackMender mender_{context_, log_, budget_};
 
-  // Each draft is in one of these four.
+  // Each draft is in one of these five.
   absl::flat_hash_map<TriggerId, Draft> fetching_;
-  std::deque<Draft> waiting_;   ///< For a node's word, mending or copies. Each round looks at all.
+  std::deque<Draft> waiting_;  ///< For a node's word, mending or copies. Each round looks at all.
+  ParkedDrafts parked_{log_, sources_.readouts, sources_.promises};
   std::deque<Draft> long_;      ///< With more gaps than one entry may list.
   BlockQueue<Draft> appended_;  ///< In the log's order.
 

@@ -22,17 +22,22 @@ const T& ahead_of(const T& item, const std::vector<T>& items) {
   return items[std::min(&item - items.data() + prefetch_distance, items.size() - 1)];
 }
 
-/// No sum of these may overflow, and the watches search the lists.
+/// No sum of a few such lengths overflows.
+constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
+
+/// The watches add up these times, and search the lists.
 bool is_sensible(const Kept& kept) {
-  constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
   return TimeRange{DetectorTime{}, end_of_time}.contains(kept.clock) &&
          (!kept.served || (lengths.contains(kept.served->begin) && lengths.contains(kept.served->end))) &&
          std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
-         std::ranges::is_sorted(kept.links, {}, &LinkProgress::link) &&
-         std::ranges::all_of(kept.links, [&](const LinkProgress& link) {
-           return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset) &&
-                  lengths.contains(link.unreported);
-         });
+         std::ranges::is_sorted(kept.links, {}, &LinkProgress::link);
+}
+
+/// A board may send any timestamp, and that must not cost its node the answer.
+void limit_times(LinkProgress& link) {
+  link.lasted = std::clamp(link.lasted, 0ns, lengths.end);
+  link.offset = std::clamp(link.offset, lengths.begin, lengths.end);
+  link.unreported = std::clamp(link.unreported, lengths.begin, lengths.end);
 }
 
 }  // namespace
@@ -95,7 +100,9 @@ void Keeper::narrow(Entry& entry, const SharedLinks& awaited) {
   const auto is_awaited = [&](ModuleId module) {
     return awaited->overlaps(config_.detector.links_of(module));
   };
-  PLUCK_CHECK(entry.is_claimed);
+  if (!entry.is_claimed) {
+    return;
+  }
   entry.is_claimed = std::ranges::any_of(entry.part.modules, is_awaited);
   if (entry.is_claimed) {
     claims_.narrow(entry.part, awaited);
@@ -178,10 +185,12 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
   if (!answer || !is_sensible(kept)) {
     return;
   }
+  std::ranges::for_each(kept.links, limit_times);
   claims_.on_kept(readout, kept);
   // Samples that may soon be given up must not be promised.
   const WorkVerdict work = deliveries_.judge(readout, world_.now());
-  unsecured_.acknowledge(readout, work.failing_since ? TriggerId{} : kept.through);
+  kept.through = work.failing_since ? TriggerId{} : kept.through;
+  unsecured_.acknowledge(readout, kept.through);
   readouts_[readout].last = kept;
   ++readouts_[readout].answers;
   report.answers.push_back({readout, std::move(kept), answer->asked_at, work});
@@ -202,7 +211,7 @@ void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
 
 void Keeper::audit(ShardAudit& audit) {
   audit.size = claims_.size();
-  audit.overfull = claims_.overfull_modules();
+  audit.overfull = claims_.overfull_modules([this](uint32_t readout) { return !readouts_[readout].is_out; });
   std::ranges::copy_if(own_, std::back_inserter(audit.detoured),
                        [this](uint32_t readout) { return routes_.is_reached_by_detour(readout); });
 }

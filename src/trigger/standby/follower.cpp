@@ -317,7 +317,11 @@ void Follower::finish() {
       ledger_.give_up({id, id + 1});
       next = ledger_.unsaved.after(id);
     } else {
-      next = ledger_.unsaved.after(trigger_id(run_of(id) + 1, 0));
+      // A later volume may be closed before this one.
+      const LoggedVolume* volume = find_volume(state, unarchived_volume_of(state, id).value());
+      const bool is_cut = volume != nullptr && volume->is_cut();
+      next = ledger_.unsaved.after(
+          std::max(id, trigger_id(run_of(id), is_cut ? volume->triggers.end - 1 : max_trigger_number)));
     }
   }
 }

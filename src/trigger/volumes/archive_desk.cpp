@@ -59,9 +59,9 @@ bool ArchiveDesk::are_configured(std::span<const ArchiveFolder> folders) const {
   });
 }
 
-void ArchiveDesk::step(std::optional<TriggerId> oldest_unsaved) {
+void ArchiveDesk::step(const FirstUnsaved& first_unsaved) {
   began_at_ = began_at_.value_or(world_.now());
-  list_tasks(oldest_unsaved);
+  list_tasks(first_unsaved);
   for (uint32_t archiver = 0; archiver < archivers_.size(); ++archiver) {
     if (std::exchange(archivers_[archiver].is_new, false)) {
       take_marks(archiver);
@@ -83,7 +83,7 @@ void ArchiveDesk::step(std::optional<TriggerId> oldest_unsaved) {
 }
 
 /// An archiver reads only what is committed.
-void ArchiveDesk::list_tasks(std::optional<TriggerId> oldest_unsaved) {
+void ArchiveDesk::list_tasks(const FirstUnsaved& first_unsaved) {
   const LogState& committed = log_.committed_state();
   std::map<VolumeId, Task> tasks;
   const auto list = [&](Kind kind, const LoggedVolume& volume) {
@@ -111,8 +111,8 @@ void ArchiveDesk::list_tasks(std::optional<TriggerId> oldest_unsaved) {
     }
   }
   RangeSet<RunNumber> runs = uncut_runs(committed);
-  if (oldest_unsaved) {
-    runs.remove({run_of(*oldest_unsaved), committed.run + 1});
+  for (auto next = first_unsaved({}); next; next = first_unsaved(trigger_id(run_of(*next) + 1, 0))) {
+    runs.remove({run_of(*next), run_of(*next) + 1});
   }
   list_first(Kind::whole_run, runs, [](RunNumber run) { return volume_id(run, 1); });
   list_first(Kind::supplement, committed.volumes.lacking(), std::identity());

@@ -8,6 +8,9 @@
 
 namespace pluck {
 
+/// The first trigger from this one on that has not been called `saved`, other than dumps.
+using FirstUnsaved = std::function<std::optional<TriggerId>(TriggerId from)>;
+
 /// The leader's side of the archivers: it has one mark the folders, gives each volume to one, and logs what
 /// they have verified.
 ///
@@ -21,7 +24,7 @@ class ArchiveDesk {
   void on_state(uint32_t archiver, ArchiverState state);
   void on_close(uint32_t archiver) { archivers_[archiver].owes_answer = false; }
   /// Call it many times a second.
-  void step(std::optional<TriggerId> oldest_unsaved);
+  void step(const FirstUnsaved& first_unsaved);
 
  private:
   struct Archiver {
@@ -43,7 +46,7 @@ class ArchiveDesk {
   bool answers(uint32_t archiver) const;
   bool is_fit(uint32_t archiver) const { return answers(archiver) && archivers_[archiver].state.is_fit; }
   bool are_configured(std::span<const ArchiveFolder> folders) const;
-  void list_tasks(std::optional<TriggerId> oldest_unsaved);
+  void list_tasks(const FirstUnsaved& first_unsaved);
   void take_marks(uint32_t archiver);
   void take(uint32_t archiver, const ArchiveOutcome& outcome);
   void put_off(Task& task);

@@ -21,15 +21,16 @@ uint64_t room_taken(const JobDone& report) {
 }
 
 VolumeKeeper::VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs,
-                           const RunClock& clock)
+                           const RunClock& clock, FirstUnsaved first_unsaved)
     : context_(context),
       log_(log),
       runs_(runs),
       clock_(clock),
+      first_unsaved_(std::move(first_unsaved)),
       desk_(context, log, std::bind_front(&RunControl::note_archived_log, &runs)) {}
 
 /// Volumes that were listed before the archive was switched off are still closed and freed.
-Instant VolumeKeeper::step(std::optional<TriggerId> oldest_unsaved) {
+Instant VolumeKeeper::step() {
   const Instant now = context_.world.now();
   if (now < next_review_) {
     return next_review_;
@@ -47,10 +48,10 @@ Instant VolumeKeeper::step(std::optional<TriggerId> oldest_unsaved) {
   if (uncounted_bytes_ > 0) {
     count_volume_bytes(log_.change_state(), std::exchange(uncounted_bytes_, 0));
   }
-  close_saved(oldest_unsaved);
+  close_saved();
   if (is_on) {
     cut_if_due();
-    desk_.step(oldest_unsaved);
+    desk_.step(first_unsaved_);
   }
   free_if_safe();
   return next_review_;
@@ -88,13 +89,20 @@ uint64_t VolumeKeeper::room_for(const LoggedVolume& open) const {
   return more_volumes < room / (open.bytes + 1) ? more_volumes * open.bytes : room;
 }
 
-void VolumeKeeper::close_saved(std::optional<TriggerId> oldest_unsaved) {
+/// A trigger that waits for a readout node holds up its own volume, and the last, which speaks for the run.
+bool VolumeKeeper::has_unsaved(const LoggedVolume& volume) const {
+  const RunNumber run = run_of(volume.id);
+  const std::optional<TriggerId> first =
+      first_unsaved_(trigger_id(run, volume.is_last ? 0 : volume.triggers.begin));
+  return first && *first < trigger_id(run, volume.triggers.end);
+}
+
+void VolumeKeeper::close_saved() {
   const LogState& committed = log_.committed_state();
   for (const LoggedVolume& volume : committed.volumes.waiting) {
     const RunNumber run = run_of(volume.id);
     if (volume.end || !volume.is_cut() || (volume.is_last && !has_stopped(committed, run)) ||
-        (!volume.is_last && !is_time_accounted_for(volume.id)) ||
-        (oldest_unsaved && *oldest_unsaved < trigger_id(run, volume.triggers.end))) {
+        (!volume.is_last && !is_time_accounted_for(volume.id)) || has_unsaved(volume)) {
       continue;
     }
     close(volume.id);

@@ -20,12 +20,13 @@ uint64_t room_taken(const JobDone& report);
 /// All that it knows is in the log, so a new leader goes on where the last one was.
 class VolumeKeeper {
  public:
-  VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs, const RunClock& clock);
+  VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs, const RunClock& clock,
+               FirstUnsaved first_unsaved);
 
   void count_stored(uint64_t bytes) { uncounted_bytes_ += bytes; }
   ArchiveDesk& desk() { return desk_; }
-  /// Only once the takeover is complete. `oldest_unsaved` is as for RunControl::step().
-  Instant step(std::optional<TriggerId> oldest_unsaved);
+  /// Only once the takeover is complete.
+  Instant step();
 
  private:
   /// What a page has called freeable.
@@ -37,7 +38,8 @@ class VolumeKeeper {
 
   void cut_if_due();
   uint64_t room_for(const LoggedVolume& open) const;
-  void close_saved(std::optional<TriggerId> oldest_unsaved);
+  bool has_unsaved(const LoggedVolume& volume) const;
+  void close_saved();
   /// Whether the log has committed all dead time from before the volume's cut, which its index needs (D1).
   bool is_time_accounted_for(VolumeId id);
   void close(VolumeId id);
@@ -47,6 +49,7 @@ class VolumeKeeper {
   LogWriter& log_;
   RunControl& runs_;
   const RunClock& clock_;
+  FirstUnsaved first_unsaved_;
   ArchiveDesk desk_;
   uint64_t uncounted_bytes_ = 0;
   uint64_t page_bytes_at_cut_ = 0;  ///< LogWriter::sealed_bytes() when this leader last opened a volume.

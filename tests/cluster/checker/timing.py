@@ -98,6 +98,9 @@ class Excuses:
         is_long = outage.begin + self.detector.buffer_ns <= min(loss.saved, noticed)
         return is_long and max(loss.last, loss.sent) <= back and self._saved_soon_after(back, loss)
 
+    def _not_promised(self, outage, loss):
+        return loss.accepted >= outage.begin
+
     def _saved_soon_after(self, back, loss):
         """A fault that begins before the backlog is gone may hold it up, and so may the machine."""
         due = back + CATCH_UP + self._lost_between(back, loss.saved)
@@ -117,7 +120,7 @@ class Excuses:
         "not_arrived": _NO_SAMPLES,
         "overwritten": {"power": _NO_SAMPLES["power"]},
         "readout_unreachable": {
-            "readout": (_given_up,),
+            "readout": (_given_up, _not_promised),
             "power": (_unsaved_at_the_cut, _given_up),
         },
     }

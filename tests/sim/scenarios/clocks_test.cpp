@@ -31,6 +31,12 @@ auto are_all_on_link(uint32_t link) {
   return AllOf(Not(IsEmpty()), Each(Field(&Gap::link, LinkId{link})));
 }
 
+TEST_P(Scenario, ALinkWhoseClockIsOffByCenturiesCostsTheOthersOfItsNodeNothing) {
+  Trial& trial = begin(with_link_clock(200 * 365 * 24h));
+  trial.run_for(2 * trial.config.ring_length());
+  EXPECT_THAT(gaps_of(trial.submit(decision())), are_all_on_link(0));
+}
+
 TEST_P(Scenario, ALinkWhoseClockIsFarOffIsListedAsMissingAtOnce) {
   Trial& trial = begin(with_link_clock(GetParam() % 2 == 0 ? -1h : Duration{37s}));
   trial.run_for(1s);

@@ -186,6 +186,7 @@ TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
   const Attempt& attempt = accepted(trial.submit(dump()));
   trial.run_for(5s);
   trial.faults.crash(trial.node(Role::readout, 0), 1h);
+  carry_out(SetExcluded{{LinkId{0}, trial.config.links_of_readout(0).back() + 1}, true});
   const std::vector<Gap> gaps = gaps_of(answered(attempt, 60s));
   EXPECT_EQ(gaps.size(), trial.config.links_of_readout(0).size());
   for (const Gap& gap : gaps) {
@@ -200,7 +201,10 @@ TEST_P(Dumps, ThatJoinAfterAWritersDeathHaveWhatItHadStored) {
   trial.faults.crash(trial.node(Role::readout, 0), 1h);
   Decision same = first.decision;
   same.key = "second";
-  const Attempt& second = answered(trial.submit(same), 60s);
+  const Attempt& second = trial.submit(same);
+  trial.await("its number", [&] { return trial.ledger.find(same) != nullptr; });
+  carry_out(SetExcluded{{LinkId{0}, trial.config.links_of_readout(0).back() + 1}, true});
+  answered(second, 60s);
   EXPECT_EQ(gaps_of(second), gaps_of(first));
 }
 

@@ -166,9 +166,19 @@ TEST_P(Excuses, ALeapAheadDoesNotEndADump) {
 TEST_P(Excuses, APowerCutCostsADumpNothingThatWasSynced) {
   Trial& trial = begin_until_the_fault();
   trial.faults.power_off(trial.node(Role::readout, 0).host, 5s);
+  carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, true});
   for (const GapReason reason : {overwritten, readout_unreachable}) {
     EXPECT_TRUE(is_excused({reason, 9500ms, 4s, 20s}, true));
     EXPECT_FALSE(is_excused({reason, 6s, 4s, 20s}, true));
+  }
+}
+
+TEST_P(Excuses, SilenceCostsNothingThatWasPromised) {
+  Trial& trial = begin_until_the_fault();
+  trial.faults.isolate(trial.node(Role::readout, 0).id, 10s);
+  for (const bool in_dump : {false, true}) {
+    EXPECT_TRUE(is_excused({readout_unreachable, 11s, 15s, 15s}, in_dump));
+    EXPECT_FALSE(is_excused({readout_unreachable, 11s, 9s, 15s}, in_dump));
   }
 }
 

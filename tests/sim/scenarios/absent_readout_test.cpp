@@ -1,0 +1,227 @@
+// Silence ends a readout node's new promises, and only a write-off ends its old ones (R4).
+#include "log/dumps.h"
+#include "log/volumes.h"
+#include "sim/archiving.h"
+#include "sim/scenarios/scenario.h"
+#include "sim/tight_room.h"
+
+namespace pluck::sim {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::IsEmpty;
+
+class AbsentReadouts : public Scenario {
+ protected:
+  /// On the first node. Its window has yet to end.
+  const Attempt& promise(Trial& trial, Duration length = 10ms) {
+    return accepted(trial.submit(decision(module(0), 500ms, length)));
+  }
+  const Attempt& promise_dump(Trial& trial) { return accepted(trial.submit(dump())); }
+  Decision dump() {
+    Decision made = decision(AllModules{}, 1s, 1s);
+    made.dump = true;
+    return made;
+  }
+  static void await_its_absence(Trial& trial) { trial.run_for(trial.config.ring_length() + 3s); }
+  static void cut_off(Trial& trial, Duration length = 1h) {
+    trial.faults.isolate(trial.node(Role::readout, 0).id, length);
+    await_its_absence(trial);
+  }
+  void expect_complete_once_it_is_back(Trial& trial, const Attempt& attempt) {
+    EXPECT_TRUE(attempt.is_open());
+    trial.faults.heal();
+    EXPECT_THAT(gaps_of(answered(attempt, 60s)), IsEmpty());
+  }
+  void exclude_its_links(Trial& trial) {
+    for (const LinkId link : trial.config.links_of_readout(0)) {
+      carry_out(SetExcluded{{link, link + 1}, true});
+    }
+  }
+  /// About 0.5 MB a second, on the second node. Returns how many were refused.
+  size_t take_data(Trial& trial, Duration length) {
+    std::vector<const Attempt*> attempts;
+    for (; length > 0s; length -= 200ms) {
+      attempts.push_back(&trial.submit(decision(AllModules{}, 0s, 200ms)));
+      trial.run_for(200ms);
+    }
+    return std::ranges::count_if(attempts, [&](const Attempt* each) { return !answered(*each).trigger; });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AbsentReadouts, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(AbsentReadouts, AreWaitedForByWhatTheyPromisedAndByNothingElse) {
+  Trial& trial = begin();
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  EXPECT_EQ(answered(trial.submit(decision()), 200ms).complete, false);
+  trial.run_for(10s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreWaitedForByLaterLeadersWhichAddNoWaiters) {
+  Trial& trial = begin(folded_config());
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  const Attempt& later = trial.submit(decision(module(0), 1s));
+  trial.await("its number", [&] { return trial.ledger.find(later.decision) != nullptr; });
+  trial.faults.crash(trial.leader(), 2s);
+  EXPECT_EQ(answered(later).complete, false);
+  lose_trigger_nodes_and_etcd();
+  trial.run_for(10s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, PromiseNothingNewUntilTheLogHasTheirReturn) {
+  Trial& trial = begin();
+  cut_off(trial);
+  const Attempt& later = trial.submit(decision(module(0), 8s));
+  trial.await("the absence", [&] { return !trial.ledger.state().absent_readouts.empty(); });
+  trial.faults.heal();
+  trial.faults.stop_etcd(1h);
+  trial.run_for(5s);
+  EXPECT_FALSE(later.trigger);
+  trial.faults.heal();
+  trial.await("acceptance", [&] { return later.trigger.has_value(); });
+  EXPECT_TRUE(later.is_open());
+  EXPECT_THAT(trial.ledger.state().absent_readouts, IsEmpty());
+}
+
+TEST_P(AbsentReadouts, LeaveTheWholeHoldOfTheirModulesToNewTriggers) {
+  Config config = GetParam() == 1 ? small_config() : folded_config();
+  config.hold = 1s;
+  Trial& trial = begin(config);
+  const Attempt& promised = promise(trial, 800ms);
+  cut_off(trial);
+  for (int count = 0; count < 3; ++count) {
+    const Attempt& long_one = trial.submit(decision(module(0), 500ms, 800ms));
+    trial.run_for(400ms);
+    EXPECT_EQ(answered(trial.submit(decision(module(0)))).complete, false);
+    EXPECT_EQ(answered(long_one).complete, false);
+  }
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, HaveTheirHoldCountedAgainWhenTheyReturnToAStall) {
+  Config config = small_config();
+  config.hold = 1s;
+  config.max_wait = 1min;
+  Trial& trial = begin(config);
+  const Attempt& promised = promise(trial, 800ms);
+  cut_off(trial);
+  trial.faults.heal();
+  knock_out_all(Role::builder, 1h);
+  trial.await("the return", [&] { return trial.ledger.state().absent_readouts.empty(); });
+  EXPECT_EQ(answered(trial.submit(decision(module(0), 0s, 800ms))).refusal, RefusalReason::busy);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreNotWaitedForOnceExcluded) {
+  Trial& trial = begin();
+  const Attempt& promised = promise(trial);
+  const Attempt& promised_dump = promise_dump(trial);
+  cut_off(trial);
+  EXPECT_TRUE(promised.is_open() && promised_dump.is_open());
+  exclude_its_links(trial);
+  EXPECT_THAT(gaps_of(promised), Each(Field(&Gap::reason, GapReason::excluded)));
+  EXPECT_EQ(answered(promised_dump).complete, false);
+}
+
+TEST_P(AbsentReadouts, EndTheWaitByReturningWithNewRings) {
+  Trial& trial = begin();
+  const Attempt& promised = promise(trial);
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 1h);
+  await_its_absence(trial);
+  EXPECT_TRUE(promised.is_open());
+  trial.faults.heal();
+  EXPECT_EQ(answered(promised).complete, false);
+}
+
+TEST_P(AbsentReadouts, KeepOnlyTheHostsOfTheirModulesFromGoingDown) {
+  Trial& trial = begin();
+  promise(trial);
+  cut_off(trial);
+  carry_out(Depart{{ModuleId{3}}});
+  trial.command(Depart{{ModuleId{0}}});
+  trial.run_for(1s);
+  EXPECT_EQ(trial.answers.open_commands(), 1);
+  trial.faults.heal();
+  trial.await("the departure", [&] { return trial.answers.open_commands() == 0; });
+  carry_out(Depart{});
+}
+
+TEST_P(AbsentReadouts, AreWaitedForByADumpWhoseWindowEndsMeanwhile) {
+  Trial& trial = begin();
+  const Attempt& promised = promise_dump(trial);
+  trial.faults.pause(trial.node(Role::readout, 0).id, 1h);
+  await_its_absence(trial);
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(10s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreWrittenOffOnceTheirDumpsKeepANewOneOut) {
+  Trial& trial = begin();
+  for (size_t count = 1; count < max_open_dumps; ++count) {
+    trial.submit(dump());
+  }
+  const Attempt& promised = promise_dump(trial);
+  cut_off(trial);
+  trial.run_for(10s);
+  EXPECT_TRUE(promised.is_open());
+  EXPECT_EQ(answered(trial.submit(dump())).refusal, RefusalReason::busy);
+  EXPECT_EQ(answered(promised).complete, false);
+  EXPECT_EQ(answered(trial.submit(dump())).complete, false);
+}
+
+TEST_P(AbsentReadouts, ThatAreDeadForGoodStopNothingOnSmallDisks) {
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  const Attempt& promised = promise(trial);
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 24h);
+  await_its_absence(trial);
+  EXPECT_EQ(take_data(trial, 10s), 0);
+  const RangeSet<VolumeId>& freed = trial.ledger.state().volumes.freed.volumes;
+  EXPECT_TRUE(freed.contains(volume_id(RunNumber{1}, 2)) && !freed.contains(volume_id(RunNumber{1}, 1)));
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopping});
+  carry_out(StartRun{RunNumber{2}});
+  EXPECT_EQ(take_data(trial, 5s), 0);
+  carry_out(RollRun{RunNumber{3}});
+  EXPECT_EQ(take_data(trial, 10s), 0);
+  EXPECT_TRUE(trial.ledger.state().released.contains(RunNumber{2}));
+  EXPECT_TRUE(promised.is_open());
+
+  // The log that it keeps fills the disks in the end.
+  for (Duration taken{}; promised.is_open() && taken < 20min; taken += 5s) {
+    take_data(trial, 5s);
+  }
+  EXPECT_EQ(promised.complete, false);
+  trial.await("the log to be freed", [&] { return trial.ledger.state().first_page > PageNumber{1}; }, 1min);
+  trial.run_for(5s);
+  EXPECT_EQ(take_data(trial, 10s), 0);
+  EXPECT_TRUE(trial.ledger.state().released.contains(RunNumber{1}));
+}
+
+TEST_P(AbsentReadouts, LeaveNoPagesBetweenLaterRunsThatAreNeverFreed) {
+  Trial& trial = begin(with_archive(small_config()));
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  carry_out(RollRun{RunNumber{2}});
+  carry_out(SetPhase{RunNumber{2}, RunPhase::stopping});
+  trial.await("its archiving", [&] { return trial.ledger.state().released.contains(RunNumber{2}); });
+  carry_out(StartRun{RunNumber{3}});
+  expect_complete_once_it_is_back(trial, promised);
+  require_all_archived(trial);
+}
+
+TEST_P(AbsentReadouts, AreNotWrittenOffForDisksThatAFailingArchiveHasFilled) {
+  Trial& trial = begin(with_archive(tight_config(2), 10min));
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  trial.faults.trouble_archive(Faults::ArchiveTrouble::failing, 1h);
+  EXPECT_GT(take_data(trial, 45s), 10s / 200ms);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+}  // namespace
+}  // namespace pluck::sim
