@@ -3,6 +3,12 @@
 #include "format/decision.h"
 
 namespace pluck {
+namespace {
+
+/// The claim on a silent link moves on no more often.
+constexpr Duration claim_step = 250ms;
+
+}  // namespace
 
 void ShareClock::order(const SamplesByLink& wanted, Duration ends_in) {
   const Instant now = tools_.world.now();
@@ -34,22 +40,28 @@ void ShareClock::look() {
   passed_ = std::max(passed_, schedule().at_least);
 }
 
+SampleIndex ShareClock::passed_for(Duration wait) const {
+  return tools_.config.detector.sample_from(std::max(passed_ - wait, DetectorTime{}));
+}
+
 /// A link that is behind, and that the node has not given up, is waited for as long as a trigger would wait.
+/// A trigger asks only at its window's end. Until then a silent link has the buffer's length to catch up.
 ShareClock::Settlement ShareClock::settlement(LinkId link) const {
   const Config& config = tools_.config;
   const Ring ring = tools_.source.ring_of(link);
   if (!ring.is_open()) {
     return {};
   }
-  const auto passed_for = [&](Duration wait) {
-    return config.detector.sample_from(std::max(passed_ - wait, DetectorTime{}));
-  };
-  const SampleIndex overdue =
-      std::clamp(tools_.source.answerable(link), passed_for(config.link_wait + config.longest_lag()),
-                 passed_for(config.link_wait));
+  const SampleIndex answerable = tools_.source.answerable(link);
+  SampleIndex overdue = std::clamp(answerable, passed_for(config.link_wait + config.longest_lag()),
+                                   passed_for(config.link_wait));
   auto [settled, written] = ring.course();
+  if (passed_ - config.link_wait < schedule_.end) {
+    overdue = std::min(overdue, std::max(written, passed_for(config.buffer)));
+  }
   settled.add({SampleIndex{0}, overdue});
-  return {std::move(settled), written, overdue};
+  const bool is_silent = answerable > written;
+  return {std::move(settled), is_silent ? overdue : written, overdue};
 }
 
 std::optional<SampleRange> ShareClock::first_settled(LinkId link, const SampleSet& samples,
@@ -72,6 +84,10 @@ SamplesByLink ShareClock::worth_claiming(const SamplesByLink& samples) const {
     for (const SampleSet unused = used.empty() ? SampleSet{} : set - used;
          const SampleRange range : unused.ranges) {
       leapt.add(link, {range.begin, std::min(range.end - 1, written)});
+    }
+    if (tools_.source.answerable(link) > written) {
+      const Duration wait = tools_.config.link_wait + passed_.time_since_epoch() % claim_step;
+      leapt.add(link, {written, std::min(passed_for(wait), set.ranges.back().end - 1)});
     }
   }
   return samples - leapt;

@@ -133,8 +133,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   if (is_stalled() || is_too_far_behind()) {
     // If the host's clock has gone back, the samples that were missed are still due by the steady clock.
     given_up_ = geometry_.sample_from(std::max(clock, geometry_.time_of(written) + silent_for_));
-  } else if (given_up_ > written) {
-    given_up_ = std::min(given_up_, geometry_.sample_from(clock));
+  } else {
+    given_up_ = {};
   }
 }
 

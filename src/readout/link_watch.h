@@ -21,8 +21,8 @@ class LinkWatch {
   bool is_stalled() const { return silent_for_ >= link_wait_; }
   /// Whether its latest samples were written, as far as can be told yet.
   bool is_writing() const { return !is_stalled() && !has_gone_back_with_host(); }
-  /// Earlier samples that the link has not written are not waited for. This stays when the link resumes,
-  /// since the leader has been told.
+  /// Earlier samples that the link has not written are not waited for. That ends when the link resumes,
+  /// since one that lags has all of them still to send.
   SampleIndex given_up() const { return given_up_; }
   /// Call it when a leader is about to be told the progress.
   void note_telling(const Ring& ring, Epoch leader);

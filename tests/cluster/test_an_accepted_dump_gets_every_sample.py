@@ -40,7 +40,6 @@ def test_a_readout_process_may_be_out_across_the_end_of_the_window(running):
     assert not gaps_in(cluster, client)
 
 
-@open_bug(918, "a dump does not wait for a paused link process")
 def test_a_link_process_may_pause_for_less_than_the_buffer(running):
     cluster = running(detector=thin(20))
     pids = cluster.pids("link-1")
@@ -48,9 +47,7 @@ def test_a_link_process_may_pause_for_less_than_the_buffer(running):
     resume = cluster.fail("pause", "link-1", pids=pids)
     time.sleep(cluster.allow(8))
     resume()
-    lacking = gaps_in(cluster, client)
-    with known_bug():
-        assert not lacking
+    assert not gaps_in(cluster, client)
 
 
 @open_bug(920, "a dump's second copy waits for one dead partner")

@@ -23,20 +23,17 @@ def wait_for_a_complete_record(cluster, lag=0):
     eventually(is_complete, "a complete record")
 
 
-@open_bug(919, "a stall gives up a lagging link for its whole lag")
 def test_a_lagging_link_is_waited_for_again_after_a_pause(running):
     cluster, lag = running(detector=ONE_LINK, readouts=1, settings=UDP), 12 * SECOND
     with Board(cluster, lambda first: [packet(0, first - frame_at(lag))]):
-        for attempt in range(TRIES):
-            wait_for_a_complete_record(cluster, lag)
-            resume = cluster.pause("link-0")
-            time.sleep(4)
-            begin = now() - SECOND
-            resume()
-            time.sleep(1)
-            record = save(cluster, f"not yet due {attempt}", begin, begin + 100 * MS)
-            with known_bug():
-                assert not gaps(record)
+        wait_for_a_complete_record(cluster, lag)
+        resume = cluster.pause("link-0")
+        eventually(lambda: "no data" in str(cluster.alarms_of("readout-0")), "the link to be given up")
+        begin = now() - SECOND
+        resume()
+        eventually(lambda: "no data" not in str(cluster.alarms_of("readout-0")), "the link to resume")
+        record = save(cluster, "not yet due", begin, begin + 100 * MS)
+        assert not gaps(record)
 
 
 @open_bug(921, "joined packets that are queued when joining ends count as damaged")

@@ -181,6 +181,15 @@ TEST_P(Dumps, ListADeadHostAndAnExcludedLink) {
                                                      Gap{LinkId{6}, all, GapReason::readout_unreachable}));
 }
 
+TEST_P(Dumps, WaitForALinkProcessThatIsPausedForLessThanTheBuffer) {
+  Config config = small_config();
+  config.buffer = 6s;
+  Trial& trial = begin(config);
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  trial.faults.pause(trial.node(Role::link, 0).id, 5s);
+  EXPECT_THAT(gaps_of(answered(attempt, 60s)), IsEmpty());
+}
+
 TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
   Trial& trial = begin();
   const Attempt& attempt = accepted(trial.submit(dump()));

@@ -29,5 +29,25 @@ TEST(LinkWatch, ALinkThatWritesIsWaitedForOnlyUpToTheLongestLag) {
   EXPECT_TRUE(is_given_up(longest + 1s));
 }
 
+TEST(LinkWatch, ALaggingLinkIsWaitedForAgainAsSoonAsItResumes) {
+  HeapRings rings;
+  const Geometry& detector = rings.config.detector;
+  LinkWatch watch(rings.config, {});
+  const SampleIndex first = start_of_frame(detector.sample_from(detector_time(0) + 1000h));
+  rings.write(0, {first, first + frame_samples});
+  DetectorTime clock = detector.time_of(first) + 5s;
+  const auto look = [&] {
+    clock += rings.config.link_wait / 8;
+    watch.observe(rings.ring(0), never_set(clock).steady, clock);
+  };
+  while (!watch.is_stalled()) {
+    look();
+  }
+  EXPECT_EQ(watch.given_up(), detector.sample_from(clock));
+  rings.write(0, {first + frame_samples, first + 2 * frame_samples});
+  look();
+  EXPECT_LE(watch.given_up(), rings.ring(0).written());
+}
+
 }  // namespace
 }  // namespace pluck
