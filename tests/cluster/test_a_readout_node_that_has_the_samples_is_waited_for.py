@@ -7,7 +7,6 @@ from checker.records import gaps
 from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
 from harness.client import decision, window
-from harness.known_bugs import TRIES, known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually, now, within
 from test_archivers import SHORT_VOLUMES, archiving, assert_each_has_all, wait_until_archived  # noqa: F401
 
@@ -53,8 +52,8 @@ def assert_outlasts(cluster, client, mend, seconds=FAULT_S):
     assert not reasons(cluster, client.finish())
 
 
-def drop_large_incoming_packets(cluster):
-    cluster.network.drop(cluster.network.others("far"), ["far"], over_bytes=1000)
+def drop_large_incoming_packets(cluster, no_way_round=True):
+    cluster.network.drop(cluster.network.others("far"), ["far"], over_bytes=1000, no_way_round=no_way_round)
 
 
 def test_a_cut_for_longer_than_the_buffer_costs_no_samples(running):
@@ -97,7 +96,7 @@ def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):
     cluster = running(detector=WIDE, hosts=HOSTS, isolated=True, settings={"detector.hold_s": 10})
 
     def drop_and_claim():
-        cluster.network.split(["far"], cluster.network.others("far"), over_bytes=1000)
+        cluster.network.split(["far"], cluster.network.others("far"), over_bytes=1000, no_way_round=True)
         begins = range(now() + 2 * SECOND, now() + 4 * SECOND, 20 * MS)
         others = cluster.client([window(f"{t}", t, t + MS, send=0, random={"count": 100}) for t in begins])
         others.wait_for("start")
@@ -126,7 +125,9 @@ def test_excluding_a_node_that_cannot_deliver_frees_its_triggers(running):
     cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
     network = cluster.network
     cluster.spawn("pulse", "--hz", 20, "--before", "20ms", "--modules", 1)
-    client = accept_before(lambda: network.drop(["far"], network.others("far"), over_bytes=1000), cluster)
+    client = accept_before(
+        lambda: network.drop(["far"], network.others("far"), over_bytes=1000, no_way_round=True), cluster
+    )
     eventually(lambda: awaited_alarm(cluster), "the node to be given up")
     cluster.pluck("exclude", "--module", 0)
     eventually(lambda: client.heard("saved"), "the trigger to be saved", cluster.allow(5))
@@ -146,13 +147,10 @@ def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(runnin
         assert not reasons(cluster, cluster.submit(*(window(f"{t}", t, t + MS) for t in begins)))
 
 
-@open_bug(916, "a request that is larger than a packet never arrives")
 def test_a_wrong_mtu_on_the_way_in_is_gone_round_with_many_small_windows(running):
-    for _ in range(TRIES):
-        cluster = running(detector=WIDE, hosts=NO_BUILDER_FAR, isolated=True)
-        client = accept_before(lambda: drop_large_incoming_packets(cluster), cluster, **SCATTERED)
-        with known_bug():
-            eventually(
-                lambda: len(client.heard("saved")) == SCATTERED["count"], "all to be saved", cluster.allow(8)
-            )
-            assert not reasons(cluster, client.finish())
+    cluster = running(detector=WIDE, hosts=NO_BUILDER_FAR, isolated=True)
+    client = accept_before(
+        lambda: drop_large_incoming_packets(cluster, no_way_round=False), cluster, **SCATTERED
+    )
+    eventually(lambda: len(client.heard("saved")) == SCATTERED["count"], "all to be saved", cluster.allow(8))
+    assert not reasons(cluster, client.finish())

@@ -9,7 +9,7 @@ from harness.awaited import awaited_alarm
 from harness.blobs import packs
 from harness.client import window
 from harness.known_bugs import TRIES, known_bug, open_bug
-from harness.waiting import eventually, sleep_until, within
+from harness.waiting import eventually, sleep_until
 
 LONG_HOLD = {"detector.hold_s": 40}
 

@@ -1,13 +1,12 @@
 """Samples that arrive whole, in time and nearly in order are kept."""
 
 import dataclasses
-import time
 
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.boards import BOOTED, FRAME, PROOF_S, SLOW, UDP, Board, frame_at, packet
 from harness.client import window
-from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_two_passes import save
 
