@@ -230,11 +230,14 @@ Duration ReadoutWatch::silent_for(uint32_t readout, Instant now) const {
   return was_waited_for || alone_at_ <= since ? poll.silent_before + (now - since) : now - alone_at_;
 }
 
+/// One that fails to deliver is left out. No standby would do better, and each would take new promises from
+/// it.
 std::vector<Unreached> ReadoutWatch::silent_nodes() const {
   std::vector<Unreached> ranges;
   const Instant now = context_.world.now();
   for (uint32_t index = 0; silent_links_ != nullptr && index < readouts_.size(); ++index) {
-    if (!readouts_[index].silent_since || !polls_[index].silence.waiting()) {
+    if (!readouts_[index].silent_since || !polls_[index].silence.waiting() ||
+        readouts_[index].work.failing_since) {
       continue;
     }
     const Duration lasted = silent_for(index, now);
