@@ -196,7 +196,13 @@ Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_b
   Duration renewed_by = claimed_by;
   for (const Range<Duration> loss : readout.memory_losses) {
     if (claimed_by <= loss.begin && loss.begin < saved_at) {
-      renewed_by = std::max(renewed_by, reached_by(loss, saved_at));
+      Duration reached = reached_by(loss, saved_at);
+      for (const Range<Duration> outage : readout.unreachable.ranges) {
+        if (outage.contains(reached)) {
+          reached = reached_by({outage.begin, outage.end - time_to_reconnect}, saved_at);
+        }
+      }
+      renewed_by = std::max(renewed_by, reached);
     }
   }
   return renewed_by;
