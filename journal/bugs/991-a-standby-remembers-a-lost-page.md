@@ -13,4 +13,4 @@ It claims both sets, which is more than the hold can keep. No sample was seen to
 
 **The fix to try.** Log the triggers that are given up, so that every standby drops them. That changes the page, and has not been tried.
 
-**Test.** `Holes.IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage` requires that it shows. Until it is fixed, the checker of bounds passes claims that exceed the hold by just those triggers' frames.
+**Test.** `Holes.IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage` requires that it shows. Until it is fixed, the checker of bounds passes claims that exceed the hold by just those triggers' frames, and only after an earlier leader has left them out.

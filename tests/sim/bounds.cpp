@@ -30,15 +30,16 @@ void BoundsChecker::listen(Listener& listener, Keep keep) {
 void BoundsChecker::check(const Keep& keep) {
   const int64_t room = (config_.detector.frames_in(config_.hold) + 1) * frame_samples;
   for (const ModuleRanges& claim : keep.claims) {
-    int64_t samples = 0;
-    int64_t of_logged_triggers = 0;
+    SampleSet claimed;
     for (const SampleRange range : claim.ranges) {
-      samples += range.size();
-      for (const SampleSet rest = SampleSet{{range}} - forgotten_[claim.module];
-           const SampleRange part : rest.ranges) {
-        of_logged_triggers += part.size();
-      }
+      claimed.add(range);
     }
+    const auto samples = static_cast<int64_t>(length_of(claimed));
+    dropped_[claim.module][keep.epoch].add(forgotten_[claim.module] - claimed);
+    for (const auto& [epoch, dropped] : dropped_[claim.module]) {
+      claimed = epoch < keep.epoch ? claimed - dropped : claimed;
+    }
+    const auto of_logged_triggers = static_cast<int64_t>(length_of(claimed));
     has_shown_bug_991_ = has_shown_bug_991_ || (samples > room && of_logged_triggers <= room);
     findings_.require(of_logged_triggers <= room, "bounded", "more of module {} is accepted than can be kept",
                       claim.module);
