@@ -35,7 +35,9 @@ Result<> check_not_released(const RunInfo& run) {
   if (run.archive && !run.archive->has_volumes) {
     const std::string lacks = run.archive->lacks();
     return failure("the samples of run {} are in {}, but {}", run.number, run.archive->place,
-                   lacks.empty() ? "the volumes there are not known to be of this history; --archive reads them" : lacks);
+                   lacks.empty()
+                       ? "the volumes there are not known to be of this history; --archive reads them"
+                       : lacks);
   }
   return {};
 }
