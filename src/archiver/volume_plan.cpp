@@ -114,10 +114,12 @@ Result<VolumeManifest> begin_manifest(Client& client, const RunInfo& run, uint32
                         .losses = {.settings = run.start_is_lost}};
 }
 
-void end_at(VolumeManifest& manifest, const BlobRef& page, LogPlace place) {
-  manifest.pages.end = place.page + 1;
-  manifest.run.head = page;
-  manifest.run.head_place = place;
+/// The name's era and the head's place together are the position by which a cluster knows its volume.
+void end_at(VolumeManifest& manifest, const Page& last) {
+  manifest.name.era = era_of(last);
+  manifest.pages.end = last.header.number + 1;
+  manifest.run.head = last.ref;
+  manifest.run.head_place = {last.header.epoch, last.header.number};
 }
 
 VolumePlan plan_from(VolumeManifest manifest) {
@@ -138,9 +140,8 @@ Result<VolumePlan> plan_volume(Client& client, const RunWatch& watch) {
   PLUCK_TRY(manifest);
   const Result<RunEnd> end = find_end(client, run);
   PLUCK_TRY(end);
-  manifest->name.cluster = end->closing.header.state.lineage.cluster;
-  manifest->name.era = era_of(end->closing);
-  end_at(*manifest, end->last.ref, {end->last.header.epoch, end->last.header.number});
+  manifest->name.cluster = end->last.header.state.lineage.cluster;
+  end_at(*manifest, end->last);
   return VolumePlan{
       .manifest = std::move(*manifest), .closed_in = end->closing.header.number, .watch = &watch};
 }
@@ -154,11 +155,10 @@ Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedV
       first_page(client, run, position.place.page, [](const PageHeader&) { return true; });
   PLUCK_TRY(last);
   manifest->name.cluster = position.cluster;
-  manifest->name.era = era_of(*last);
   manifest->run.open = !volume.is_last;
   manifest->run.is_cut_short = run.is_cut_short && volume.is_last;
   manifest->triggers = volume.triggers;
-  end_at(*manifest, last->ref, {last->header.epoch, last->header.number});
+  end_at(*manifest, *last);
   return VolumePlan{std::move(*manifest), position.place.page, volume.triggers};
 }
 
