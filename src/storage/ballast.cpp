@@ -17,15 +17,14 @@ constexpr uint32_t first_spare_for_packs = 24;
 constexpr uint32_t all_files = 32;
 
 constexpr uint64_t heavy_file_bytes = 256U << 10;
-/// A full folder may need two more blocks for one more name, and the filesystem one for itself.
-constexpr uint64_t folder_growth_bytes = 3 * block_bytes;
 constexpr uint64_t least_free_bytes = 8U << 20;
 constexpr uint64_t least_roomy_bytes = 1U << 20;
 /// Room that has just come free may be taken again at once, so loans are kept for this long after it.
 constexpr std::chrono::seconds loan_memory{10};
 
-/// Says whether the file had anything to give.
-bool shrink(const fs::path& file, uint64_t bytes) {
+}  // namespace
+
+bool shrink_ballast_file(const fs::path& file, uint64_t bytes) {
   const uint64_t size = size_of_file(file);
   if (size == 0) {
     return false;
@@ -36,8 +35,6 @@ bool shrink(const fs::path& file, uint64_t bytes) {
   std::ignore = sync_path(file);
   return !error;
 }
-
-}  // namespace
 
 fs::path Ballast::file(uint32_t number) const {
   return folder_ / fmt::format("ballast-{}", number);
@@ -107,7 +104,7 @@ void Ballast::distrust() {
 
 std::vector<fs::path> Ballast::heavy_files(Disk::Lane lane) const {
   std::vector<fs::path> files;
-  for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare;
+  for (uint32_t number = lane != Disk::Lane::bulk ? 0 : first_heavy_for_packs; number < first_spare;
        ++number) {
     files.push_back(file(number));
   }
@@ -121,7 +118,7 @@ bool Ballast::free_bytes(uint64_t bytes, Disk::Lane lane) {
 
 bool Ballast::give_up_bytes(uint64_t bytes, Disk::Lane lane) {
   whole_files_ = 0;
-  const auto gives = [bytes](const fs::path& each) { return shrink(each, bytes); };
+  const auto gives = [bytes](const fs::path& each) { return shrink_ballast_file(each, bytes); };
   return std::ranges::any_of(promised_.files(), gives) || std::ranges::any_of(heavy_files(lane), gives) ||
          loans_.take_back(bytes);
 }
@@ -140,7 +137,7 @@ std::optional<fs::path> Ballast::file_to_lend(uint64_t bytes, Disk::Lane lane) {
   if (fitting.empty()) {
     return std::nullopt;
   }
-  return (lane == Disk::Lane::log ? std::ranges::min(fitting) : std::ranges::max(fitting)).second;
+  return (lane != Disk::Lane::bulk ? std::ranges::min(fitting) : std::ranges::max(fitting)).second;
 }
 
 bool Ballast::can_lend(uint64_t bytes, Disk::Lane lane) {
@@ -159,7 +156,7 @@ bool Ballast::lend(const std::string& segment, uint64_t bytes, Disk::Lane lane) 
 bool Ballast::give_spare_file(const fs::path& name, Disk::Lane lane) {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
-  for (uint32_t number = lane == Disk::Lane::log ? first_spare : first_spare_for_packs; number < all_files;
+  for (uint32_t number = lane != Disk::Lane::bulk ? first_spare : first_spare_for_packs; number < all_files;
        ++number) {
     if (::rename(file(number).c_str(), name.c_str()) == 0) {
       return true;

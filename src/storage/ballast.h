@@ -24,6 +24,8 @@ namespace pluck {
 class Ballast {
  public:
   static constexpr uint64_t spare_file_bytes = 32U << 10;
+  /// A full folder may need two more blocks for one more name, and the filesystem one for itself.
+  static constexpr uint64_t folder_growth_bytes = 3 * block_bytes;
 
   explicit Ballast(std::filesystem::path folder)
       : folder_(std::move(folder)), promised_(folder_), names_(folder_), loans_(folder_) {}
@@ -68,5 +70,8 @@ class Ballast {
   std::atomic<bool> has_been_written_ = false;
   std::chrono::steady_clock::time_point roomy_since_;
 };
+
+/// Frees up to so many of its bytes. Says whether the file had anything to give.
+bool shrink_ballast_file(const std::filesystem::path& file, uint64_t bytes);
 
 }  // namespace pluck

@@ -28,7 +28,10 @@ class Disk {
   using Done = std::function<void(Result<>)>;
 
   /// Appends for the log never queue behind other requests, and may use space that is kept for them.
-  enum class Lane : uint8_t { log, bulk };
+  /// `freeing` is the log's lane for what a node must write before it may delete. It alone may use the last
+  /// room, which is taken back from the first bytes that come free.
+  enum class Lane : uint8_t { log, bulk, freeing };
+  static constexpr uint64_t whole_last_room_bytes = 512U << 10;
 
   struct File {
     std::string name;
@@ -68,6 +71,8 @@ class Disk {
   /// Whether the disk is so full that a file which has failed to grow should give way to one new segment,
   /// which may then get blocks that were kept for it.
   virtual bool is_cramped() const { return false; }
+  /// How much of the last room is left.
+  virtual uint64_t last_room_bytes() const { return 0; }
   /// The file has only zeros from `size` on, as one does that an earlier process wrote while cramped. If this
   /// returns true, the file now counts as that long, and the rest is room for other appends.
   virtual bool reclaim_tail(const std::string& /*file*/, uint64_t /*size*/) { return false; }

@@ -23,6 +23,7 @@ class DiskWatch final : public Disk {
   void sync(const std::string& file, Done done) override { disk_.sync(file, std::move(done)); }
   bool is_forbidden(const std::string& file) const override { return disk_.is_forbidden(file); }
   bool is_cramped() const override { return disk_.is_cramped(); }
+  uint64_t last_room_bytes() const override { return disk_.last_room_bytes(); }
   bool reclaim_tail(const std::string& file, uint64_t size) override {
     return disk_.reclaim_tail(file, size);
   }

@@ -125,8 +125,9 @@ int Folder::write(const std::string& file, uint64_t offset, std::span<const Byte
 
 bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane,
                        bool was_cramped, bool has_tried) {
+  const bool is_freeing = lane == Disk::Lane::freeing;
   if (offset == 0 && ::access((path_ / file).c_str(), F_OK) != 0) {
-    return ballast_.give_spare_file(path_ / file, lane);
+    return ballast_.give_spare_file(path_ / file, lane) || (is_freeing && last_room_.give_file(path_ / file));
   }
   ballast_.note_no_room();
   if (SegmentName::parse(file) && ballast_.can_lend(bytes, lane)) {
@@ -138,13 +139,14 @@ bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes,
   };
   // The filesystem may need a block for itself as well.
   return (has_tried && take_spare_file()) || ballast_.free_bytes(bytes + block_bytes, lane) ||
-         take_spare_file();
+         take_spare_file() || (is_freeing && last_room_.give_bytes(bytes + block_bytes));
 }
 
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                         Disk::Lane lane) {
   const uint64_t bytes = round_up(total_size(parts), block_bytes);
   const bool was_cramped = is_cramped();
+  last_room_.take_back();
   int error = try_append(file, offset, parts, false);
   for (bool has_tried = false;
        (error == ENOSPC || error == EDQUOT) && make_room(file, offset, bytes, lane, was_cramped, has_tried);
@@ -215,9 +217,12 @@ int Folder::try_read(const std::string& file, ByteRange range, Bytes& bytes) con
   return 0;
 }
 
-Result<> Folder::remove(const std::string& file) const {
-  return ::unlink((path_ / file).c_str()) == 0 || errno == ENOENT ? Result<>()
-                                                                  : failed("remove", file, errno);
+Result<> Folder::remove(const std::string& file) {
+  if (::unlink((path_ / file).c_str()) != 0 && errno != ENOENT) {
+    return failed("remove", file, errno);
+  }
+  last_room_.take_back();
+  return {};
 }
 
 Result<std::vector<Disk::File>> Folder::list() {
@@ -265,6 +270,7 @@ Result<Disk::Space> Folder::measure() {
   Disk::Space space{filesystem.f_blocks * filesystem.f_frsize, filesystem.f_bavail * filesystem.f_frsize,
                     status.st_dev, filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
   if (nearest == path_) {
+    last_room_.replenish(space);
     space.spare_bytes = ballast_.replenish(space);
     space.kept_bytes = ballast_.kept_bytes();
     // It then serves only a few runs, so no further trigger may count on it.

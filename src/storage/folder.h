@@ -6,6 +6,7 @@
 
 #include "storage/ballast.h"
 #include "storage/disk.h"
+#include "storage/last_room.h"
 #include "storage/shortage.h"
 #include "storage/swap_guard.h"
 
@@ -18,15 +19,17 @@ namespace pluck {
 /// Reads and syncs wait out a Shortage, and measure() fails meanwhile.
 class Folder {
  public:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)), ballast_(path_), swap_guard_(path_) {}
+  explicit Folder(std::filesystem::path path)
+      : path_(std::move(path)), ballast_(path_), last_room_(path_), swap_guard_(path_) {}
 
   Result<> append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Disk::Lane lane);
   Result<> sync(const std::string& file);
   Result<Bytes> read(const std::string& file, ByteRange range);
   bool is_forbidden(const std::string& file) const;
   bool is_cramped() const { return ballast_.is_cramped(); }
+  uint64_t last_room_bytes() const { return last_room_.bytes(); }
   bool reclaim_tail(const std::string& file, uint64_t size) { return ballast_.loans().resume(file, size); }
-  Result<> remove(const std::string& file) const;
+  Result<> remove(const std::string& file);
   Result<std::vector<Disk::File>> list();
   /// Also replaces the ballast, once there is room.
   Result<Disk::Space> measure();
@@ -53,6 +56,7 @@ class Folder {
   std::mutex mutex_;
   bool created_ = false;
   Ballast ballast_;
+  LastRoom last_room_;
   SwapGuard swap_guard_;
   Shortage shortage_;
   mutable std::mutex forbidden_mutex_;  ///< Never held during a system call.

@@ -28,7 +28,7 @@ class FolderDisk final : public Disk {
 
   void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane lane,
               Done done) override {
-    run(lane == Lane::log ? log_writers_ : bulk_writers_, std::move(done),
+    run(lane == Lane::bulk ? bulk_writers_ : log_writers_, std::move(done),
         [=, this, parts = std::move(parts)] { return folder_.append(file, offset, parts, lane); });
   }
   void sync(const std::string& file, Done done) override {
@@ -39,6 +39,7 @@ class FolderDisk final : public Disk {
   }
   bool is_forbidden(const std::string& file) const override { return folder_.is_forbidden(file); }
   bool is_cramped() const override { return folder_.is_cramped(); }
+  uint64_t last_room_bytes() const override { return folder_.last_room_bytes(); }
   bool reclaim_tail(const std::string& file, uint64_t size) override {
     return folder_.reclaim_tail(file, size);
   }

@@ -72,6 +72,18 @@ void OrdersKeeper::obey(StorageOrders orders, const Inventory& inventory, bool w
   }
 }
 
+uint64_t OrdersKeeper::deferred_bytes(const Inventory& inventory) const {
+  const StorageOrders& orders = deferred_.value();
+  uint64_t bytes = 0;
+  for (const auto& [id, segment] : inventory.segments()) {
+    const std::optional<VolumeId> volume = segment.name.holds();
+    const bool goes = volume ? orders.frees(*volume, segment.name.run_id)
+                             : segment.newest_page && segment.newest_page->number < orders.first_page;
+    bytes += goes ? segment.size : 0;
+  }
+  return bytes;
+}
+
 std::pair<FolderIdentity, Lineage> OrdersKeeper::identity_with(const Bytes& newest_page) const {
   Lineage logged = parse_page({}, newest_page).value_or(Page{}).header.state.lineage;
   Lineage own = orders_.lineage;

@@ -38,6 +38,13 @@ class OrdersKeeper {
   /// Its own stamps that cannot be read.
   const std::set<std::string>& unreadable() const { return file_.unreadable(); }
 
+  /// The place from which on a page would let it obey deletions that it has put off.
+  std::optional<LogPlace> awaited_page() const {
+    return deferred_ && is_confirmed() ? deferred_->deletions_need : std::nullopt;
+  }
+  /// How many bytes those are sure to free. There must be such a page.
+  uint64_t deferred_bytes(const Inventory& inventory) const;
+
   /// A bookmark that the orders do not explain may be all that tells of what they would delete (T11).
   void hear(const StorageOrders& orders, const std::optional<Bookmark>& bookmark, const Inventory& inventory);
 

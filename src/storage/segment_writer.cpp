@@ -172,11 +172,16 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
   }
 }
 
+Disk::Lane SegmentWriter::lane_on_disk(Disk::Lane lane, std::optional<LogPlace> page, uint64_t bytes) const {
+  return lane == Disk::Lane::log && is_freeing_ && is_freeing_(page, bytes) ? Disk::Lane::freeing : lane;
+}
+
 void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane) {
   const Segment& segment = *inventory_.find_segment(open->id);
   open->used_at = world_.now();
   std::vector<Bytes> parts;
   uint64_t end = segment.size;
+  LogPlace newest;
   while (!stream.queue.empty() && end - segment.size < full_group_bytes &&
          open->writing.size() < full_group_entries) {
     Write& write = open->writing.emplace_back(std::move(stream.queue.front()));
@@ -187,10 +192,14 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
     write.entry.offset = end;
     encode_entry(write.entry, write.blob, segment.name.salt, parts);
     end = write.entry.end();
+    if (const std::optional<PageRank> page = PageRank::of(write.entry)) {
+      newest = std::max(newest, {page->epoch, page->number});
+    }
   }
   ++syncs_;
   disk_.append(
-      segment.name.file(), segment.size, std::move(parts), lane,
+      segment.name.file(), segment.size, std::move(parts),
+      lane_on_disk(lane, newest, round_up(end - segment.size, block_bytes)),
       [this, &stream, open, lane](const Result<>& result) { on_appended(stream, open, lane, result); });
 }
 
@@ -268,7 +277,7 @@ void SegmentWriter::try_again(Disk::Lane lane) {
       }
     });
   };
-  disk_.append(file, 0, {Bytes::copy_of("trial")}, lane, on_written);
+  disk_.append(file, 0, {Bytes::copy_of("trial")}, lane_on_disk(lane, std::nullopt, block_bytes), on_written);
 }
 
 std::optional<std::string> SegmentWriter::trouble() const {

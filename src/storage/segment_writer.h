@@ -23,9 +23,17 @@ namespace pluck {
 class SegmentWriter {
  public:
   using Done = std::function<void(bool stored)>;
+  /// Whether an append of so many bytes, with this as its newest page, may have the disk's last room. A trial
+  /// stands for any page.
+  using IsFreeing = std::function<bool(std::optional<LogPlace> page, uint64_t bytes)>;
 
-  SegmentWriter(World& world, Disk& disk, Inventory& inventory, std::function<void(Duration)> on_append_timed)
-      : world_(world), disk_(disk), inventory_(inventory), on_append_timed_(std::move(on_append_timed)) {}
+  SegmentWriter(World& world, Disk& disk, Inventory& inventory, std::function<void(Duration)> on_append_timed,
+                IsFreeing is_freeing = nullptr)
+      : world_(world),
+        disk_(disk),
+        inventory_(inventory),
+        on_append_timed_(std::move(on_append_timed)),
+        is_freeing_(std::move(is_freeing)) {}
 
   static Disk::Lane lane_of(BlobKind kind) {
     return kind == BlobKind::pack ? Disk::Lane::bulk : Disk::Lane::log;
@@ -80,8 +88,9 @@ class SegmentWriter {
     std::optional<Duration> hangs_for;
   };
 
-  LaneState& state(Disk::Lane lane) { return lanes_[static_cast<size_t>(lane)]; }
-  const LaneState& state(Disk::Lane lane) const { return lanes_[static_cast<size_t>(lane)]; }
+  LaneState& state(Disk::Lane lane) { return lanes_.at(static_cast<size_t>(lane)); }
+  const LaneState& state(Disk::Lane lane) const { return lanes_.at(static_cast<size_t>(lane)); }
+  Disk::Lane lane_on_disk(Disk::Lane lane, std::optional<LogPlace> page, uint64_t bytes) const;
 
   /// The open segment that must be finished early to save memory, if any.
   std::optional<SegmentId> find_surplus() const;
@@ -101,6 +110,7 @@ class SegmentWriter {
   Disk& disk_;
   Inventory& inventory_;
   std::function<void(Duration)> on_append_timed_;
+  IsFreeing is_freeing_;
   std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
   Instant next_review_{};  ///< Of the open segments, if there is nothing to append before.

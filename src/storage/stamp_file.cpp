@@ -77,10 +77,11 @@ void StampFile::keep(const FolderStamp& stamp) {
   }
 }
 
+/// Pages are freed only once a stamp says so. It gives its room back, since it replaces the last one.
 void StampFile::write() {
   const std::string name = fmt::format("{}{:016x}", stamp_prefix, world_.random());
   writing_ = name;
-  disk_.append(name, 0, {in_envelope(wanted_)}, Disk::Lane::log,
+  disk_.append(name, 0, {in_envelope(wanted_)}, Disk::Lane::freeing,
                [this, name, stamp = wanted_](const Result<>& written) {
                  writing_.reset();
                  synced_ = written ? stamp.orders.as_of : synced_;

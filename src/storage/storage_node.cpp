@@ -42,6 +42,7 @@ class StorageNode final : public Machine {
  public:
   StorageNode(World& world, Disk& disk, BookmarkStore& bookmarks, const Config& config, const Node& self)
       : world_(world),
+        disk_(disk),
         config_(config),
         inventory_(StorageId{self.index}, config.nodes_of(Role::storage).size()),
         orders_(world, disk, StorageId{self.index},
@@ -53,7 +54,9 @@ class StorageNode final : public Machine {
         bookmark_(world, bookmarks),
         blank_guard_(world, config),
         intake_(world),
-        writer_(world, disk, inventory_, [this](Duration took) { reads_.on_written(took); }),
+        writer_(
+            world, disk, inventory_, [this](Duration took) { reads_.on_written(took); },
+            std::bind_front(&StorageNode::is_freeing, this)),
         locator_(world, disk, inventory_),
         reader_(disk, inventory_, locator_),
         reads_(world),
@@ -161,6 +164,14 @@ class StorageNode final : public Machine {
     return is_ready() && !orders_.has_fault() && !sharing_.stands_back && !read_health_.is_unfit() &&
            !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
            (kind == BlobKind::pack ? takes_packs && space_.has_room_for_pack(size) : !bookmark_.trouble());
+  }
+  /// A full node may delete only once it has a page (S9). That page gets the last room, if the deletions then
+  /// bring at least half of it back for the next.
+  bool is_freeing(std::optional<LogPlace> page, uint64_t bytes) const {
+    const std::optional<LogPlace> awaited = orders_.awaited_page();
+    const uint64_t freed =
+        awaited && page.value_or(*awaited) >= *awaited ? orders_.deferred_bytes(inventory_) : 0;
+    return freed > 0 && disk_.last_room_bytes() + freed >= bytes + Disk::whole_last_room_bytes / 2;
   }
   /// A reader takes a blob for lost once every node has said no (S2). A node on a wrong folder has not seen
   /// its own.
@@ -611,6 +622,7 @@ class StorageNode final : public Machine {
   }
 
   World& world_;
+  const Disk& disk_;
   const Config& config_;
   Inventory inventory_;
   OrdersKeeper orders_;

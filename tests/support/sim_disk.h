@@ -95,10 +95,10 @@ class SimDisk final : public Disk {
     return used;
   }
 
-  void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane /*lane*/,
+  void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane lane,
               Done done) override {
     serve(done, [=, this] {
-      if (Result<> written = write(file, offset, parts); !written) {
+      if (Result<> written = write(file, offset, parts, lane); !written) {
         done(written);
         return;
       }
@@ -144,6 +144,7 @@ class SimDisk final : public Disk {
         on_remove(file, files.at(file));
       }
       removed_.insert(files.extract(file));
+      take_back_last_room();
       done({});
     });
   }
@@ -161,6 +162,7 @@ class SimDisk final : public Disk {
 
   void measure(std::function<void(Result<Space>)> done) override {
     serve(done, [=, this] {
+      take_back_last_room();
       if (const auto bytes = std::exchange(to_keep_, std::nullopt); bytes && !conditions.read_only) {
         kept_ = std::min(*bytes, kept_ + free_bytes());
       }
@@ -170,6 +172,7 @@ class SimDisk final : public Disk {
     });
   }
   void keep(uint64_t bytes) override { to_keep_ = bytes; }
+  uint64_t last_room_bytes() const override { return whole_last_room_bytes - given_; }
 
   SimDiskConditions conditions;
   /// Tests may read, copy and change them at any time.
@@ -201,13 +204,19 @@ class SimDisk final : public Disk {
   }
 
   uint64_t free_bytes() const {
-    return conditions.capacity - std::min(conditions.capacity, used_bytes() + kept_);
+    const uint64_t capacity = conditions.capacity + given_;
+    return capacity - std::min(capacity, used_bytes() + kept_);
   }
+  void take_back_last_room() { given_ -= given_ == 0 ? 0 : std::min(given_, free_bytes()); }
 
-  Result<> write(const std::string& file, uint64_t offset, std::span<const Bytes> parts) {
+  Result<> write(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Lane lane) {
     const uint64_t length = round_up(total_size(parts), block_bytes);
     if (conditions.read_only) {
       return failure("cannot write {}: Read-only file system", file);
+    }
+    take_back_last_room();
+    if (lane == Lane::freeing && length > free_bytes() + kept_ && length <= last_room_bytes()) {
+      given_ += length;
     }
     if (length > free_bytes() + kept_) {
       return failure("cannot write {}: No space left on device", file);
@@ -259,8 +268,9 @@ class SimDisk final : public Disk {
   uint64_t own_filesystem_;
   SimProcess* process_ = nullptr;
   std::optional<uint64_t> to_keep_;
-  uint64_t kept_ = 0;  ///< A `capacity` that falls, as when something else fills the disk, does not take it.
-  Files removed_;      ///< Since the folder was last synced.
+  uint64_t kept_ = 0;   ///< A `capacity` that falls, as when something else fills the disk, does not take it.
+  uint64_t given_ = 0;  ///< Of the last room, which lies beyond `capacity`.
+  Files removed_;       ///< Since the folder was last synced.
 };
 
 }  // namespace pluck
