@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "client/archive.h"
+#include "client/run_search.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -117,6 +118,12 @@ Result<bool> RecordFollower::follow_next_run() {
   const auto next = listed_runs_.upper_bound(last_run_);
   if (next == listed_runs_.end() || *next > last_due) {
     return false;
+  }
+  const RangeSet<RunNumber> absent =
+      is_archive_ ? runs_between(reader_, last_run_, *next) : RangeSet<RunNumber>();
+  for (const auto [first, end] : absent.ranges) {
+    note_lack(failure("the archive lacks run {}{}", first,
+                      end == first + 1 ? "" : fmt::format(" to run {}", end - 1)));
   }
   if (Result<RunWatch> watch = RunWatch::open(reader_, *next)) {
     follow(std::move(*watch));

@@ -48,25 +48,30 @@ Result<RangeSet<RunNumber>> rule_out(Reader& reader, RangeSet<RunNumber> runs, c
   return runs;
 }
 
+std::optional<PageHeader> first_page_of(Reader& reader, RunNumber number) {
+  std::optional<PageHeader> header;
+  std::ignore = reader.find_run(number).and_then([&](const RunInfo& run) {
+    return reader.read_pages(
+        run, run.first_page, [&](const PageContents& pages) { return pages.pages.contains(run.first_page); },
+        [&](const Page& page, const PageBody& /*body*/) { header = page.header; },
+        [](const Hole& /*hole*/) {});
+  });
+  return header;
+}
+
 /// The earlier runs that are ruled out by the catalog of this run's first page. So a run whose volumes are
 /// all away need not stand in the way of searches for other times.
 RangeSet<RunNumber> ruled_out_before(Reader& reader, RunNumber number, const RecordQuery& query) {
   RangeSet<RunNumber> runs;
-  const auto judge = [&](const Page& page, const PageBody& /*body*/) {
-    std::vector<CatalogEntry> entries = page.header.catalog;
-    entries.push_back({.contents = page.header.contents});
+  if (const std::optional<PageHeader> page = first_page_of(reader, number)) {
+    std::vector<CatalogEntry> entries = page->catalog;
+    entries.push_back({.contents = page->contents});
     runs.add({RunNumber{1}, number});
-    runs = runs - page.header.state.skipped - page.header.state.cut_short;
+    runs = runs - page->state.skipped - page->state.cut_short;
     for (const CatalogEntry& entry : entries) {
       runs = query.may_match(entry.contents.windows) ? runs - runs_in(entry.contents) : runs;
     }
-  };
-  // Without that page, none is ruled out.
-  std::ignore = reader.find_run(number).and_then([&](const RunInfo& run) {
-    return reader.read_pages(
-        run, run.first_page, [&](const PageContents& pages) { return pages.pages.contains(run.first_page); },
-        judge, [](const Hole& /*hole*/) {});
-  });
+  }
   return runs;
 }
 
@@ -90,6 +95,12 @@ bool has_match(Reader& reader, RunNumber number, RecordQuery query) {
 
 }  // namespace
 
+RangeSet<RunNumber> runs_between(Reader& reader, RunNumber earlier, RunNumber later) {
+  const std::optional<PageHeader> page =
+      earlier != RunNumber{} && later > earlier + 1 ? first_page_of(reader, later) : std::nullopt;
+  return page ? RangeSet<RunNumber>{{{earlier + 1, later}}} - page->state.skipped : RangeSet<RunNumber>();
+}
+
 Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery& query) {
   const Result<std::vector<RunSummary>> all = reader.runs();
   PLUCK_TRY(all);
@@ -109,7 +120,14 @@ Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery&
     }
   }
   std::set<RunNumber> runs;
-  for (const RunSummary& run : *all) {
+  for (RunNumber earlier; const RunSummary& run : *all) {
+    RangeSet<RunNumber> absent = runs_between(reader, std::exchange(earlier, run.run), run.run);
+    absent = absent.empty() ? absent : absent - ruled_out_before(reader, run.run, query);
+    for (const auto [first, end] : absent.ranges) {
+      for (RunNumber each = first; each < end; ++each) {
+        runs.insert(each);
+      }
+    }
     if (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query)) {
       runs.insert(run.run);
     }

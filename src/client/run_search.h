@@ -9,4 +9,8 @@ namespace pluck {
 /// arrives.
 Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery& query);
 
+/// Those that were taken between two runs that the reader lists, as far as the later one tells. A salvage
+/// leaves a hole in the numbers, but so does a run that has left an archive.
+RangeSet<RunNumber> runs_between(Reader& reader, RunNumber earlier, RunNumber later);
+
 }  // namespace pluck

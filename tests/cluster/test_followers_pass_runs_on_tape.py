@@ -2,11 +2,9 @@
 
 from harness.archives import archive, folders
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from test_python import pluck  # noqa: F401
 
 
-@open_bug(906, "a follower of an archive skips a run on tape in silence")
 def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluck):  # noqa: F811
     cluster = configured(**SMALL)
     cluster.up()
@@ -23,5 +21,8 @@ def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluc
     except pluck.PluckError as error:
         told = str(error)
     assert runs == [1, 3]
-    with known_bug():
-        assert "run 2" in told
+    assert "run 2" in told
+    for run in (1, 2, 3):
+        (record,) = cluster.objects("list", "--run", run)
+        found = cluster.pluck("list", "--archive", pair[0], "--at", record["t"], expect=None)
+        assert (found.returncode != 0, "run 2" in found.stderr) == (run == 2, run == 2)
