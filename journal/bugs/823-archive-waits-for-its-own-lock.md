@@ -1,6 +1,6 @@
 # One folder's run is a link to the other's
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the guards.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Only the two archive folders were compared, and not the runs' folders in them.
 
-**Fixed in part.** `pluck archive` now refuses two run folders that are one. `verify` does not look yet.
+**Fix.** `pluck archive` refuses two run folders that are one. `verify` fails if the two copies of any file are one, so it finds a link at any level.
 
-**Tests.** `test_archive_refuses_two_run_folders_that_are_one`, and `test_verify_takes_two_run_folders_that_are_one_for_one_copy`, which is expected to fail.
+**Tests.** `test_archive_refuses_two_run_folders_that_are_one` and `test_verify_takes_two_run_folders_that_are_one_for_one_copy`.
+
+**Cost.** One `stat` for each file that `verify` reads.

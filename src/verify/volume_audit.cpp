@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <set>
 
 #include "archive/file_check.h"
@@ -18,6 +19,17 @@ void check_marks(std::span<const RunVolumes::File> files, Faults& faults) {
     const std::filesystem::path& folder = file.volume->folder;
     if (std::error_code ignored; folders.insert(folder).second && exists(folder / mark_file_name, ignored)) {
       read_mark(folder).map_error([&](const Error& error) { faults.add(error.message); });
+    }
+  }
+}
+
+void check_copies_are_two(std::span<const RunVolumes::File> files, Faults& faults) {
+  std::map<std::pair<VolumeName, std::string_view>, std::string_view> paths;
+  for (const RunVolumes::File& file : files) {
+    const auto [first, is_first] = paths.try_emplace({file.volume->name, file.listed->name}, file.path);
+    if (std::error_code ignored;
+        !is_first && std::filesystem::equivalent(first->second, file.path, ignored)) {
+      faults.add(fmt::format("{} and {} are one file, so they are only one copy", first->second, file.path));
     }
   }
 }
@@ -40,6 +52,7 @@ VerifyReport audit_volumes(const RunVolumes& volumes, VerifyPart part) {
 
   VerifyReport report;
   check_marks(files, report.faults);
+  check_copies_are_two(files, report.faults);
   for (const std::string& problem : volumes.problems()) {
     report.faults.add(problem);
   }
