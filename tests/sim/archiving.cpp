@@ -60,7 +60,14 @@ void require_all_archived(Trial& trial) {
            state.volumes.freed == state.volumes.freeable && trial.answers.open_commands() == 0;
   };
   const auto is_empty = [&] {
-    return trial.deletions.pack_files().empty() || !trial.ledger.state().volumes.lacking().empty();
+    const LogState& state = trial.ledger.state();
+    RangeSet<VolumeId> kept = state.volumes.lacking();
+    for (RunNumber run{1}; run <= state.run; ++run) {
+      if (has_unlisted_dumps(state, run) && kept.contains(volume_id(run, 1))) {
+        kept.add(dump_volumes_of(run));  // They are archived as a part of it.
+      }
+    }
+    return trial.deletions.pack_files(kept).empty();
   };
   if (trial.await("every volume to be archived", is_done, 60s) &&
       trial.await("the disks to be free of packs", is_empty)) {

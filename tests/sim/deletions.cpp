@@ -123,14 +123,15 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
   });
 }
 
-std::vector<std::string> DeletionChecker::pack_files() const {
+std::vector<std::string> DeletionChecker::pack_files(const RangeSet<VolumeId>& except) const {
   const StorageOrders orders{ledger_.state().lineage};
   std::vector<std::string> files;
   for (const Node& node : config_.nodes_of(Role::storage)) {
     for (const auto& [file, contents] : cluster_.disk(StorageId{node.index}).files) {
       const std::optional<SegmentName> name = SegmentName::parse(file);
       if (name && name->run && orders.means(*name->run, name->run_id) &&
-          !ledger_.state().skipped.contains(*name->run)) {
+          !ledger_.state().skipped.contains(*name->run) &&
+          !except.contains(volume_id(*name->run, name->volume))) {
         files.push_back(fmt::format("{}/{} of {} bytes", node.name, file, contents.bytes.size()));
       }
     }

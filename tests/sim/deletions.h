@@ -19,7 +19,7 @@ class DeletionChecker {
   void check_orders();
   /// The files of packs on all disks. It leaves out runs whose start was never committed or was given up,
   /// since no order may name those (S6).
-  std::vector<std::string> pack_files() const;
+  std::vector<std::string> pack_files(const RangeSet<VolumeId>& except = {}) const;
 
  private:
   void check_third_copy(const FreedPacks& ordered);

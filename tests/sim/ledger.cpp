@@ -78,6 +78,9 @@ void Ledger::apply(const Page& page) {
       give_up_unsaved();
     }
     has_salvaged_ = true;
+    for (const OpenDump& dump : header.state.dumps.open) {
+      dumps_open_at_a_salvage_.push_back(dump.accepted.trigger);
+    }
   }
   const bool is_new_epoch = pages_.empty() || header.epoch != pages_.back().header.epoch;
   findings_.require(!is_new_epoch || !allows_salvage_ || header.epoch > highest_epoch_, "log only grows",
@@ -222,6 +225,8 @@ void Ledger::check_nothing_is_left(TriggerId id) {
   if (!findings_.require(dump != nullptr, "one record", "{} is given up without being open", name_of(id))) {
     return;
   }
+  findings_.require(std::ranges::count(dumps_open_at_a_salvage_, id) > 0, "never dropped",
+                    "{} is given up, though it was not open at a salvage", name_of(id));
   std::vector<Gap> all;
   for (const ModuleId module : dump->accepted.modules) {
     const LinkRange links = detector_of(*dump).links_of(module);

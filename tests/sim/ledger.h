@@ -98,6 +98,7 @@ class Ledger {
   bool allows_salvage_ = false;
   bool has_salvaged_ = false;
   std::vector<BlobRef> salvaged_pages_;
+  std::vector<TriggerId> dumps_open_at_a_salvage_;
   RunNumber highest_run_;
   Epoch highest_epoch_;
   // Of the latest run.
