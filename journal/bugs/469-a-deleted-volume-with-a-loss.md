@@ -1,6 +1,6 @@
 # A loss cannot be accepted once its volume is deleted
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the continuous archive as a crew would.
 
@@ -10,9 +10,10 @@ Status: open
 
 **Cause.** Accepting frees what the storage nodes still have of the volume, so the command must see a copy. The log no longer has the volume's bounds, from which it could be written again.
 
-**What is left.** Keep the bounds of such a volume in the log until its loss is accepted. That changes the page's format.
+**Fix.** The log keeps the bounds of a volume that lacks a page, and frees none of its pages. The cluster then has all that the volume had, so `--accept-losses` writes it again.
 
-**Test.** `test_archive_changes.py::test_a_loss_can_be_accepted_after_its_volume_was_deleted` is expected to fail.
+**Test.** `test_a_loss_can_be_accepted_after_its_volume_was_deleted`.
 
-**Tried, and not taken.** [This patch](469-giving-up-only-the-pages.patch) lets `--accept-losses` give up the run's lost pages without the volume, so that later pages are freed. Its test passed.
-But the volume's packs and the alarm stay, so it adds a second way to release and still needs the fix above.
+**Cost.** One more list in version 5 of the page, of up to 32 volumes. A further one, one that an earlier release archived, one of a released run, or one that lacks only packs must still be put back. The last kind keeps no log.
+
+**Tried, and not taken.** Giving up only the lost pages, without the volume, freed the log. But the volume's packs and the alarm stayed, and it was a second way to release.

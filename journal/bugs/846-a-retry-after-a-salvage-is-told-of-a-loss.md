@@ -1,6 +1,6 @@
 # A retry after a salvage is told that an archived record is incomplete
 
-Status: open
+Status: fixed
 
 **Found by** the simulator, whose checker was then taught to excuse it, and again by the test of [bug 844](844-a-salvage-loses-archived-records.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A new leader checks the packs of the records in the newest pages. `PackMender` asks only the storage nodes, and logs a record as damaged if they all lack a pack.
 
-**The fix to try.** In a salvaged log, let it ask `ForgottenVolumes` through its `PageArchive` first, and count a pack that is there as safe. Then delete `was_lost_before_it_was_archived` from the simulator.
+**Fix.** In a salvaged log, the leader asks the forgotten volumes before it calls a pack lost, and stores one that is there on the nodes again. A folder that cannot be read leaves the question open.
 
-**Test.** `test_retries_call_those_records_complete` is expected to fail. It does not always, since the record must be in the newest page that is left.
+**Test.** `test_retries_call_those_records_complete`. The simulator's excuse is deleted.
+
+**Cost.** None in a log that was never salvaged.

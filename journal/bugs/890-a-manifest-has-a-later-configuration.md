@@ -1,6 +1,6 @@
 # A volume's manifest has a later configuration than its run
 
-Status: open
+Status: fixed
 
 Found by a model that wrote none of the code, and tested the archive.
 
@@ -8,6 +8,9 @@ Found by a model that wrote none of the code, and tested the archive.
 
 **Cause.** `begin_manifest` reads the configuration of the volume's first page.
 
-**A fix to try.** Read that of the run's first page. That page may be freed and on tape by then, so the run's restatement may have to carry the text.
+**Fix.** A configuration that is logged during a run carries the text that the run began with. So takeovers and the freeing of pages keep it with no more ado.
+Reading the run's first page would fail once that is on tape, and the run's restatement is in every page while a dump is open.
 
-**Test.** tests/cluster/test_open_reader_bugs.py, expected to fail.
+**Test.** `test_each_volume_has_the_configuration_of_its_runs_start`.
+
+**Cost.** Version 5 of that entry is twice as long for the rest of such a run.

@@ -1,6 +1,6 @@
 # A lost manifest of a dump takes sound packs with it
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing dumps.
 
@@ -9,6 +9,11 @@ A lost earlier manifest costs the packs that it names. `--accept-losses` then de
 
 **Cause.** Readers and the archive reach a dump's packs only through its manifests.
 
-**The fix to try.** The names of a dump's blobs can be listed, and each pack has its own index. Go by those, and never delete a pack that can be read. No attempt has been made.
+**Fix.** Each manifest names all earlier ones. So if a head and its twin are lost, readers, audits and the archive ask the storage nodes and the folders for the last earlier manifest of that share, and go by that.
+A lost head now costs what any other manifest does: its own packs, which are about a second of one host's links.
 
-**Test.** `test_a_lost_head_and_twin_cost_no_earlier_samples`.
+**Not done.** Those packs are not looked for. A pack does not say where its index begins, and one that no manifest names may be of an attempt that was given up. `--accept-losses` frees them, and they are among the losses that it names.
+
+**Test.** `test_a_lost_head_and_twin_cost_no_earlier_samples`, which also accepts the loss and reads the archive.
+
+**Cost.** One more field in version 5 of the search for a page.

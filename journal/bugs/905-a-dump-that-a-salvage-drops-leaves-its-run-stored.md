@@ -1,6 +1,6 @@
 # A dump that a salvage drops leaves its run `stored`
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, which tried to break recent fixes.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** The fix of [860](860-a-saved-dump-passes-for-an-idle-tail.md) caused it: before it the run was `archived`. `DumpStage::log_a_record` erases the dump, and nobody calls `free_unused_dump_numbers`.
 
-**Test.** None, since the one that was tried is not certain. It needs a snapshot of the disks after the run's volumes are freed and before the dump's window begins. It passed without the dump, and did not finish in 38 s with it.
+**Fix.** `drop_dump` does both.
+
+**Test.** `ARunIsArchivedOnceItsLastDumpIsDropped`, on the log's state. A cluster test was tried, and was not certain: it needs a snapshot of the disks after the run's volumes are freed and before the dump's window begins.
+
+**Cost.** None.

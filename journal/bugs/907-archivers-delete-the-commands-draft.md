@@ -1,6 +1,6 @@
 # Archivers delete the draft of a running `pluck archive`
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, which tried to break recent fixes.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** `attempt_by_hand` is below every archiver's attempt, so `clear_attempts_before` takes the live draft for an abandoned one. The race is older than the command's drafts: before them it failed 5 of 6 times.
 
-**Test.** `test_the_command_succeeds_although_an_archiver_overtakes_it`, an expected failure.
+**Fix.** If its draft is gone, the command begins that volume again, and takes the archiver's if that is whole. Sparing the draft was not chosen, since one that a killed command has left may be what fills the disk.
+
+**Test.** `test_the_command_succeeds_although_an_archiver_overtakes_it`.
+
+**Cost.** Both may write the volume.

@@ -1,6 +1,6 @@
 # The index's scratch file is in the first folder
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing what Pluck assumes of filesystems and its host.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Likely cause.** HDF5 writes a scratch file in the first folder, with seeks. Both copies and their checksum are made from what that folder gives back.
 
-**Fix.** Not tried yet.
+**Fix.** The scratch file is in `TMPDIR`, and loses its name as soon as it is open. Memory was not chosen, since a whole run's index has no bound.
 
-**Test.** `test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index` and `test_a_folder_that_writes_files_only_in_order_takes_a_volume` in `test_archive_folders_may_be_on_file_servers.py` are expected to fail.
+**Test.** `test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index` and `test_a_folder_that_writes_files_only_in_order_takes_a_volume`.
+
+**Cost.** `TMPDIR` needs room for one index for each volume that is being written.

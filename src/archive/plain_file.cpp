@@ -34,15 +34,20 @@ Result<PlainFile> PlainFile::open(const fs::path& path) {
   if (file.descriptor_ < 0 && errno == EWOULDBLOCK) {  // Another program has a lease, and must give it back.
     file.descriptor_ = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   }
+  PLUCK_TRY(file.measure());
+  return file;
+}
+
+Result<> PlainFile::measure() {
   struct stat facts{};
-  if (file.descriptor_ < 0 || fstat(file.descriptor_, &facts) != 0) {
-    return file.error("read");
+  if (descriptor_ < 0 || fstat(descriptor_, &facts) != 0) {
+    return error("read");
   }
   if (!S_ISREG(facts.st_mode)) {
-    return failure("cannot read {}: it is not a file", path.native());
+    return failure("cannot read {}: it is not a file", path_.native());
   }
-  file.size_ = facts.st_size;
-  return file;
+  size_ = facts.st_size;
+  return {};
 }
 
 Result<PlainFile> PlainFile::open_past_cache(const fs::path& path) {

@@ -37,6 +37,8 @@ class PlainFile {
   /// The same into memory of the caller's, which needs room for three blocks more than the range.
   Result<Bytes> read(ByteRange range, Buffer& memory) const;
   Result<> append(ByteView bytes) const;
+  /// Brings size() up to date.
+  Result<> measure();
   Result<> sync() const;
 
  private:

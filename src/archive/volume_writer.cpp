@@ -168,9 +168,8 @@ Result<std::vector<VolumeFile>> VolumeWriter::finish() {
   return closed_;
 }
 
-Result<VolumeFile> add_index(const fs::path& source, std::span<const fs::path> folders) {
-  const auto drafts =
-      PlainFile::open(source).and_then([&](const PlainFile& file) { return copy_as_index(file, folders); });
+Result<VolumeFile> add_index(const PlainFile& source, std::span<const fs::path> folders) {
+  const auto drafts = copy_as_index(source, folders);
   PLUCK_TRY(drafts);
   const bool is_unlisted =
       std::ranges::all_of(folders, [](const fs::path& folder) { return is_lost(load_manifest_in(folder)); });

@@ -41,8 +41,7 @@ class VolumeWriter {
 
 /// Copies a file into the folders as their index. It takes the place of one that no manifest lists. Any
 /// other stays, and may differ.
-Result<VolumeFile> add_index(const std::filesystem::path& source,
-                             std::span<const std::filesystem::path> folders);
+Result<VolumeFile> add_index(const PlainFile& source, std::span<const std::filesystem::path> folders);
 
 /// Writes the file anew in `folder`, byte for byte as it was. Each blob comes from any of `sources` that has
 /// it whole, so copies that are damaged in different places still make a good one. If they do not, nothing

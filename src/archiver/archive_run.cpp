@@ -41,7 +41,7 @@ class RunArchiver {
     PLUCK_TRY(plan());
     PLUCK_TRY(complete());
     Result<ClusterSigns> last_look;
-    if (!report_.was_freed && has_losses() && !is_under_way()) {
+    if ((!report_.was_freed && has_losses() && !is_under_way()) || accepts_again()) {
       PLUCK_TRY(check_losses_accepted());
       last_look = take_last_look(config_, client_, [this] { return complete(); });
       PLUCK_TRY(last_look);
@@ -56,8 +56,8 @@ class RunArchiver {
     const bool has_moved = !is_noted_in(state_, run_.number, marked);
     Result<ArchivedLog> log = news_for_log();
     PLUCK_TRY(log);
-    if (!is_under_way() &&
-        (has_moved || !log->pages.empty() || state_.archived.contains(run_.number) != report_.has_samples)) {
+    if (!is_under_way() && (has_moved || accepts_again() || !log->pages.empty() ||
+                            state_.archived.contains(run_.number) != report_.has_samples)) {
       PLUCK_TRY(check_can_note(has_moved));
       PLUCK_TRY(client_.command(ReleaseRun{
           run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples, std::move(*log)}));
@@ -69,13 +69,38 @@ class RunArchiver {
   }
 
  private:
+  bool is_left_to_this() const { return !config_.archive.is_on() && is_closed(state_, run_.number); }
+
+  /// Adds the volumes that the cluster still has, and that no archiver will write.
+  Result<> plan_logged(std::map<uint32_t, VolumePlan>& plans) {
+    std::vector<LoggedVolume> logged =
+        options_.accept_losses && !is_under_way() ? state_.volumes.unsettled : std::vector<LoggedVolume>();
+    if (is_left_to_this()) {
+      std::ranges::copy(state_.volumes.waiting, std::back_inserter(logged));
+      std::ranges::copy(state_.volumes.dumps, std::back_inserter(logged));
+    }
+    for (LoggedVolume& volume : logged) {
+      if (run_of(volume.id) == run_.number && !plans.contains(number_of(volume.id))) {
+        volume.first_page = std::max(volume.first_page, run_.first_page);
+        PLUCK_TRY(plan_volume(client_, run_, volume).map([&](VolumePlan plan) {
+          // A page that comes back may have later triggers of the run.
+          plan.triggers.end = volume.is_last ? max_trigger_number + 1 : plan.triggers.end;
+          plans.emplace(number_of(volume.id), std::move(plan));
+        }));
+      }
+    }
+    return {};
+  }
+
   /// Whether the archivers have more of it to do.
   bool is_under_way() const {
     const auto is_its = [this](const LoggedVolume& volume) { return run_of(volume.id) == run_.number; };
-    return is_archived_in_part(state_, run_.number) &&
+    return is_archived_in_part(state_, run_.number) && !is_left_to_this() &&
            (std::ranges::any_of(state_.volumes.waiting, is_its) ||
             std::ranges::any_of(state_.volumes.dumps, is_its) || !open_dumps_of(state_, run_.number).empty());
   }
+
+  bool accepts_again() const { return options_.accepts_again(state_, run_.number); }
 
   Result<> plan() {
     Result<std::map<uint32_t, VolumePlan>> plans;
@@ -85,6 +110,7 @@ class RunArchiver {
       std::erase_if(*plans, [this](const auto& plan) {
         return !state_.volumes.archived.contains(volume_id(run_.number, plan.first));
       });
+      PLUCK_TRY(plan_logged(*plans));
       if (plans->empty() && !state_.released.contains(run_.number)) {
         return archived_elsewhere(state_, run_.number);
       }
@@ -165,7 +191,8 @@ class RunArchiver {
       own.add(volume.planned().pages);
     }
     pages = (pages & own) - state_.archived_pages;
-    if (is_archived_in_part(state_, run_.number)) {
+    if (is_archived_in_part(state_, run_.number) &&
+        (!is_left_to_this() || is_wholly_archived(state_, run_.number))) {
       return ArchivedLog{pages};
     }
     return sum_up(client_, run_.number).map([&](const ArchivedRun& ended) {
@@ -185,9 +212,10 @@ class RunArchiver {
         report_.losses.empty() ? counted(lost_packs_, "pack") : report_.losses.in_words());
   }
 
-  /// A new pair needs all volumes. Otherwise only those that list a loss have anything left to free.
+  /// A new pair needs all volumes, and so does what has come back. Otherwise only those that list a loss have
+  /// anything left to free.
   RangeSet<uint64_t> needed_but_absent(bool has_moved) const {
-    if (has_moved) {
+    if (has_moved || accepts_again()) {
       return absent_;
     }
     const VolumeId zero = volume_id(run_.number, 0);
@@ -209,7 +237,7 @@ class RunArchiver {
       return failure("neither folder has volume {}; put it back in one, and repeat this",
                      list_ranges(needed));
     }
-    if (has_moved && !report_.absent_dumps.empty()) {
+    if ((has_moved || accepts_again()) && !report_.absent_dumps.empty()) {
       return failure(
           "neither folder has the dump with the trigger {}; put its volume back in one, and repeat this",
           list_ranges(report_.absent_dumps));
@@ -257,12 +285,15 @@ Result<> check_can_archive(const Head& head, const RunInfo& run) {
 
 /// A disk that replaces one of `[archive]` takes its identity, so that the archivers go on with it.
 Result<> renew_marks(const ArchiveOptions& options, const LogState& state) {
+  const std::vector<ArchiveFolder>& both = state.volumes.folders;
   for (const fs::path& folder : options.new_folders) {
-    for (const ArchiveFolder& logged : state.volumes.folders) {
+    for (const ArchiveFolder& logged : both) {
       if (std::error_code ignored;
           fs::equivalent(folder, logged.path, ignored) && is_lost(read_mark(folder))) {
-        PLUCK_TRY(
-            write_text(folder / mark_file_name, mark_text(logged.id), DraftFiles::Existing::is_replaced));
+        // The two may have exchanged their paths.
+        const ArchiveFolder& other = logged == both.front() ? both.back() : both.front();
+        const uint64_t id = read_mark(other.path) == logged.id ? other.id : logged.id;
+        PLUCK_TRY(write_text(folder / mark_file_name, mark_text(id), DraftFiles::Existing::is_replaced));
         options.on_note(fmt::format("{} has its mark, and the archivers use it again.", logged.path));
       }
     }
@@ -280,6 +311,7 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
   known.push_back({head.state.volumes.folders});
   const auto marked = mark_folders(options.folders, known, options.new_folders, options.on_note);
   PLUCK_TRY(marked);
+  options.marks = *marked;
   const auto lock = RunLock::take(*marked, run.number, options.on_note);
   PLUCK_TRY(lock);
   // Whoever held the lock may have freed the run.

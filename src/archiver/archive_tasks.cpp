@@ -6,6 +6,7 @@
 #include "archiver/blob_fetch.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
+#include "log/archive_places.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -16,16 +17,6 @@ constexpr Duration cluster_patience = 5s;
 /// An earlier leader frees unlisted dumps with the first volume, and spares only that one's lost packs.
 constexpr FormatVersion version_naming_dumps = 5;
 
-bool has_several_storage_hosts(const Config& config, const LogState& state) {
-  std::set<std::string_view> hosts;
-  for (const Node& node : config.nodes_of(Role::storage)) {
-    if (std::ranges::count(state.retired, StorageId{node.index}) == 0) {
-      hosts.insert(node.host);
-    }
-  }
-  return hosts.size() > 1;
-}
-
 class TaskDoer {
  public:
   TaskDoer(const Config& config, const std::vector<ArchiveFolder>& marks, TaskHelp& help)
@@ -34,7 +25,8 @@ class TaskDoer {
         help_(help),
         options_{.folders = {config.archive.dirs.at(0), config.archive.dirs.at(1)},
                  .same_filesystem = config.archive.same_filesystem,
-                 .on_note = [this](const std::string& note) { result_.mended.push_back(note); }} {}
+                 .on_note = [this](const std::string& note) { result_.mended.push_back(note); },
+                 .marks = marks} {}
 
   template <class Task>
   Result<TaskResult> operator()(const Task& task) {
@@ -50,6 +42,10 @@ class TaskDoer {
     if (check.may_mark) {
       const Result<Head> head = connect().and_then([this] { return client_->head(); });
       PLUCK_TRY(head);
+      // The order may be a deposed leader's, and this host may lack a mount.
+      if (are_at(head->state.volumes.folders, config_.archive.dirs)) {
+        return check_marks(options_.folders, head->state.volumes.folders).map([this] { return result_; });
+      }
       const auto marks = mark_folders(options_.folders, head->state.archives, {}, options_.on_note);
       PLUCK_TRY(marks);
       result_.marks = *marks;

@@ -100,6 +100,8 @@ class ArchiverNode final : public Machine {
     ArchiverState state{.is_fit = folders_.is_fit(), .trouble = look.error};
     if (orders_.mark) {
       state.marked = look.marks;
+    } else if (state.is_fit) {
+      state.marked = orders_.folders;
     }
     for (const auto& [volume, job] : jobs_) {
       state.outcomes.push_back(job.outcome);

@@ -101,6 +101,30 @@ Result<uint64_t> mark_folder(const fs::path& folder, const Folders& both, std::s
   return read_mark(folder);
 }
 
+tl::unexpected<Error> same_marks(const Folders& folders) {
+  return failure("{} and {} have the same mark; if one is a copy of the other, delete the copy's {}",
+                 folders[0].native(), folders[1].native(), mark_file_name);
+}
+
+Result<uint64_t> known_mark(const fs::path& folder, std::span<const ArchiveFolder> marks) {
+  if (std::ranges::count(marks, folder.native(), &ArchiveFolder::path) == 0) {
+    return failure("the log has no mark for {}; every host needs the same paths in [archive]",
+                   folder.native());
+  }
+  Result<uint64_t> id = read_mark(folder);
+  if (is_lost(id)) {
+    return failure(
+        "{}. Mount the folder's disk; if that was replaced or the mark is damaged, see `pluck archive "
+        "--new-folder`",
+        id.error().message);
+  }
+  if (id && std::ranges::count(marks, *id, &ArchiveFolder::id) == 0) {
+    return failure("{} has another mark than the log, so on this host it is not the archive's folder",
+                   folder.native());
+  }
+  return id;
+}
+
 }  // namespace
 
 Result<Folders> check_folders(const Config& config, const Folders& folders, bool same_filesystem) {
@@ -131,34 +155,21 @@ Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::spa
     marked.push_back({*id, folder});
   }
   if (marked[0].id == marked[1].id) {
-    return failure("{} and {} have the same mark; if one is a copy of the other, delete the copy's {}",
-                   marked[0].path, marked[1].path, mark_file_name);
+    return same_marks(folders);
   }
   std::ranges::sort(marked, {}, &ArchiveFolder::id);
   return marked;
 }
 
 Result<> check_marks(const Folders& folders, std::span<const ArchiveFolder> marks) {
-  for (const fs::path& folder : folders) {
-    const auto logged = std::ranges::find(marks, folder.native(), &ArchiveFolder::path);
-    if (logged == marks.end()) {
-      return failure("the log has no mark for {}; every host needs the same paths in [archive]",
-                     folder.native());
-    }
-    const Result<uint64_t> id = read_mark(folder);
-    if (is_lost(id)) {
-      return failure(
-          "{}. Mount the folder's disk; if that was replaced or the mark is damaged, see `pluck archive "
-          "--new-folder`",
-          id.error().message);
-    }
-    PLUCK_TRY(id);
-    if (*id != logged->id) {
-      return failure("{} has another mark than the log, so on this host it is not the archive's folder",
-                     folder.native());
-    }
+  const Result<uint64_t> first = known_mark(folders[0], marks);
+  const Result<uint64_t> second = known_mark(folders[1], marks);
+  if (!first && !second) {
+    return failure("{}. Also, {}", first.error().message, second.error().message);
   }
-  return {};
+  PLUCK_TRY(first);
+  PLUCK_TRY(second);
+  return *first == *second ? same_marks(folders) : Result<>();
 }
 
 std::optional<uint64_t> room_in(const fs::path& folder) {

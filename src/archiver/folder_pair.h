@@ -25,7 +25,7 @@ Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::spa
                                                 std::span<const std::filesystem::path> new_folders,
                                                 const OnNote& on_note);
 
-/// Fails unless each folder has its mark from `marks`.
+/// Fails unless the folders have these two marks, in either order.
 Result<> check_marks(const Folders& folders, std::span<const ArchiveFolder> marks);
 
 /// Nothing if its file system does not say.

@@ -1,6 +1,7 @@
 #include "archiver/volume_archiver.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <ranges>
 
@@ -8,6 +9,7 @@
 #include "archiver/attempt_folders.h"
 #include "archiver/blob_fetch.h"
 #include "log/archive_places.h"
+#include "log/volumes.h"
 #include "tables/index_file.h"
 
 namespace pluck {
@@ -103,6 +105,10 @@ class VolumeFiller final : public BlobTaker {
 
 }  // namespace
 
+bool ArchiveOptions::accepts_again(const LogState& state, RunNumber number) const {
+  return accept_losses && state.archived.contains(number) && has_accepted_loss(state, number);
+}
+
 VolumeArchiver::VolumeArchiver(const Config& config, const ArchiveOptions& options, Client& client,
                                const LogState& state, RunInfo run, VolumePlan plan, const OtherHosts* hosts)
     : config_(config),
@@ -122,12 +128,21 @@ VolumeArchiver::VolumeArchiver(const Config& config, const ArchiveOptions& optio
 }
 
 Result<> VolumeArchiver::complete() {
-  for (;;) {
+  for (int tries = 0;;) {
     VolumeAttempt attempt{plan_.manifest.name, hosts_ != nullptr ? hosts_->attempt : attempt_by_hand};
     attempt.name.supplement = whole_;
     clear_attempts_before(options_.folders, attempt);
+    const HeldBlobs held = held_;
     const Result<bool> goes_on = complete_next(attempt);
     clear_attempts_before(options_.folders, {attempt.name, attempt.number + (hosts_ != nullptr ? 1 : 0)});
+    // An archiver deletes the command's draft when it begins that volume, and again when it has finished it.
+    if (!goes_on && hosts_ == nullptr && config_.archive.is_on() && !state_.volumes.archived.contains(id()) &&
+        std::ranges::any_of(attempt_folders(options_.folders, attempt),
+                            [](const fs::path& draft) { return is_absent(draft); }) &&
+        ++tries <= 2) {
+      held_ = held;
+      continue;
+    }
     PLUCK_TRY(goes_on);
     if (!*goes_on) {
       return {};
@@ -160,9 +175,16 @@ Result<bool> VolumeArchiver::complete_next(const VolumeAttempt& attempt) {
 
 Result<> VolumeArchiver::check_two_copies() {
   for (VolumePair& volume : unchecked_) {
-    PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+    PLUCK_TRY(check_two_copies(volume));
   }
   return {};
+}
+
+/// A disk may have left at any time, and may be back. So the files must show between two looks at the marks.
+Result<> VolumeArchiver::check_two_copies(VolumePair& volume) const {
+  PLUCK_TRY(check_marks(options_.folders, options_.marks));
+  PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+  return check_marks(options_.folders, options_.marks);
 }
 
 void VolumeArchiver::follow(const VolumePair& volume) {
@@ -193,7 +215,7 @@ Result<> VolumeArchiver::make_whole(VolumePair& volume) {
   if (!whole || volume.drafts() == 0) {
     return whole;
   }
-  PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+  PLUCK_TRY(check_two_copies(volume));
   return volume.publish();
 }
 
@@ -227,7 +249,8 @@ Result<> VolumeArchiver::fill_in_place(VolumePair volume) {
   // The storage nodes no longer have the packs, so a volume without them would only hide them.
   const bool is_log_freed =
       report_.was_freed && last_ && last_->losses.pages.empty() && last_->pages.begin < state_.first_page;
-  if ((is_only_archived_ || is_log_freed) && files->empty()) {
+  const bool may_gain_packs = last_ && !last_->losses.empty() && options_.accepts_again(state_, run_.number);
+  if ((is_only_archived_ || is_log_freed) && files->empty() && !may_gain_packs) {
     return report_as_it_is();
   }
   const Result<bool> has_any = fill(volume, std::move(*files), nullptr);
@@ -368,11 +391,21 @@ Result<> VolumeArchiver::index(const Folders& folders, const WalkedVolume& walke
   if (manifest.is_last()) {
     manifest.stopped_at = contents.livetime.span.end;
   }
-  const fs::path scratch = new_draft_of(folders[0] / index_file_name);
-  const Result<Losses> losses = write_index(client_, run_, contents, scratch);
-  const Result<VolumeFile> file = losses.and_then([&](const Losses&) { return add_index(scratch, folders); });
-  std::error_code ignored;
-  fs::remove(scratch, ignored);
+  // It lies in neither folder, since it is what both are checked against. A kill leaves nothing of it.
+  std::error_code error;
+  const fs::path path = new_draft_of(fs::temp_directory_path(error) / index_file_name);
+  if (error) {
+    return failure("cannot use the folder for temporary files, which TMPDIR names: {}", error.message());
+  }
+  std::optional<Result<PlainFile>> opened;
+  const Result<Losses> losses = write_index(client_, run_, contents, path, [&] {
+    opened.emplace(PlainFile::open(path));
+    unlink(path.c_str());
+  });
+  PLUCK_TRY(losses);
+  Result<PlainFile>& scratch = opened.value();
+  PLUCK_TRY(scratch.and_then(&PlainFile::measure));
+  const Result<VolumeFile> file = add_index(*scratch, folders);
   PLUCK_TRY(file);
   manifest.losses.add(*losses);
   manifest.files.push_back(*file);

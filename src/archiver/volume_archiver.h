@@ -31,6 +31,10 @@ struct ArchiveOptions {
   uint64_t file_bytes = default_archive_file_bytes;
   std::function<void(const ArchiveProgress&)> on_progress = [](const ArchiveProgress&) {};
   OnNote on_note = [](const std::string&) {};
+  std::vector<ArchiveFolder> marks;  ///< What the folders showed at first, and must show whenever they count.
+
+  /// Whether packs that have come back since an accepted loss are to be archived and freed.
+  bool accepts_again(const LogState& state, RunNumber number) const;
 };
 
 struct ArchiveReport {
@@ -82,6 +86,7 @@ class VolumeArchiver {
   Result<bool> complete_next(const VolumeAttempt& attempt);
   void follow(const VolumePair& volume);
   Result<> make_whole(VolumePair& volume);
+  Result<> check_two_copies(VolumePair& volume) const;
   void add_whole(const VolumePair& volume);
   Result<> take_whole(VolumePair volume);
   Result<> fill_in_place(VolumePair volume);

@@ -168,17 +168,18 @@ Result<bool> VolumePair::load_manifests() {
   return was_whole_ = manifests_[0].has_value();
 }
 
-/// A damaged manifest does not say whose the folder is, so the files must.
+/// A damaged or missing manifest does not say whose the folder is, so the files must.
 Result<> VolumePair::check_may_replace_manifest(size_t copy) const {
   const std::optional<Error>& damage = manifest_damage_.at(copy);
-  if (!damage || !manifests_.at(copy)) {
+  const fs::path path = folders_.at(copy) / manifest_file_name;
+  if (!manifests_.at(copy) || !(damage || (!is_drafted(copy) && is_absent(path)))) {
     return {};
   }
-  const Result<std::vector<std::string>> names = names_in(folders_.at(copy));
+  const Result<std::vector<std::string>> names = names_unless_absent(folders_.at(copy));
   PLUCK_TRY(names);
   if (has_only_other_blobs(*names, manifest(copy))) {
-    return failure("{}, and the files beside it may be another volume's; move {} away", damage->message,
-                   folders_.at(copy).native());
+    return failure("{}, and the files beside it may be another volume's; move {} away",
+                   damage ? damage->message : path.native() + " is missing", folders_.at(copy).native());
   }
   return {};
 }

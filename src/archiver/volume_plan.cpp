@@ -57,7 +57,7 @@ Result<std::optional<std::string>> configuration_in(Client& client, const RunInf
       [&](const Page& /*page*/, const PageBody& body) {
         for (const RunEvent& event : body.events) {
           if (const auto* configured = std::get_if<Configured>(&event.what)) {
-            text = configured->source.text;
+            text = configured->text_at_run_start();
           }
         }
       },

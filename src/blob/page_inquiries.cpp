@@ -1,5 +1,7 @@
 #include "blob/page_inquiries.h"
 
+#include "format/dump_manifest.h"
+
 namespace pluck {
 namespace {
 
@@ -55,7 +57,9 @@ void PageInquiries::on_answer(StorageId node, const PageFound& answer) {
   if (search == nullptr) {
     return;
   }
-  const auto rank = [](const LabelledBlob& page) { return std::pair(page.label.epoch, page.label.page); };
+  const auto rank = [head = search->wanted.lost_head](const LabelledBlob& page) {
+    return std::tuple(head ? rank_as_forerunner(*head, page.ref.id) : 0, page.label.epoch, page.label.page);
+  };
   if (answer.page && !view_.is_stranger(node) &&
       (!search->best || rank(*answer.page) > rank(*search->best))) {
     search->best = answer.page;
@@ -80,6 +84,9 @@ void PageInquiries::end_search_if_over(uint64_t request) {
     start({{view_.all().begin(), view_.all().end()}, std::move(*search)});
   } else if (inquiry.unheard.empty()) {
     search->done(search->best);
+  } else if (search->wanted.lost_head) {
+    search->done(failure("a dump's manifest is lost, and {} does not say which earlier ones it has",
+                         view_.name(*inquiry.unheard.begin())));
   } else {
     search->done(failure("log page {} is lost, and {} does not say which pages it has before that",
                          search->wanted.pages.end, view_.name(*inquiry.unheard.begin())));

@@ -170,6 +170,14 @@ Result<ClusterSigns> check_nothing_is_back(const Config& config, const ReleaseOp
                         [&] { return check_still_lost(config, options, client, watch, copies); });
 }
 
+Result<> give_up_what_is_back(const Config& config, Client& client, const RunInfo& run) {
+  const Result<ClusterSigns> signs = take_last_look(config, client, [] { return Result<>(); });
+  PLUCK_TRY(signs);
+  PLUCK_TRY(
+      client.command(ReleaseRun{.run = run.number, .verified_at = run.position(), .last_look = *signs}));
+  return {};
+}
+
 struct Checked {
   Progress progress;
   ClusterSigns last_look;
@@ -223,6 +231,10 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
   const Result<Head> head = (*client)->head();
   PLUCK_TRY(head);
   if (head->state.released.contains(options.run)) {
+    if (options.accept_losses && !options.dry_run && is_released(head->state, options.run) &&
+        has_accepted_loss(head->state, options.run)) {
+      PLUCK_TRY(give_up_what_is_back(config, **client, watch->run()));
+    }
     return ReleaseReport{.was_released = true};
   }
   const Result<Checked> checked = check_copies(config, options, **client, *watch);

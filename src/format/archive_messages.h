@@ -30,8 +30,8 @@ struct ArchiveJob {
 struct ArchiveOrders {
   static constexpr MessageKind kind = 130;
   LogPosition as_of;                   ///< Orders of the same era and a lower epoch are a deposed leader's.
-  std::vector<ArchiveFolder> folders;  ///< Empty until marks for the configured paths are committed.
-  bool mark = false;                   ///< For one archiver at a time, while they are not.
+  std::vector<ArchiveFolder> folders;  ///< The committed marks, or until then those that another has made.
+  bool mark = false;                   ///< For one archiver at a time, while none are committed.
   RangeSet<uint32_t> fit;              ///< The archivers that answer, and say that they are.
   std::vector<ArchiveJob> jobs;        ///< One that is left out is to be dropped.
 };
@@ -78,10 +78,10 @@ struct ArchiveOutcome {
 struct ArchiverState {
   static constexpr MessageKind kind = 131;
   bool is_fit = false;
-  /// The marks that it has made or found, if it was told to `mark`, or if an operator has put others in the
-  /// place of the log's. Ascending by id.
+  /// The marks that it has made or found, if it was told to `mark`. Otherwise the orders', once it has seen
+  /// them. Ascending by id.
   std::vector<ArchiveFolder> marked;
-  std::vector<ArchiveFolder> replaces;  ///< In the second case: the log's, as the orders gave them.
+  std::vector<ArchiveFolder> replaces;  ///< No version has set it.
   std::optional<std::string> trouble;
   std::vector<ArchiveOutcome> outcomes;
 };

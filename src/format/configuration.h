@@ -14,6 +14,11 @@ struct Configured {
   Checksum shape{};  ///< As shape_of() gives it.
   SelectionSettings selection;
   bool is_applied = false;  ///< By `pluck apply`, so that the nodes started with another.
+
+  Since<5> version_5;
+  std::optional<std::string> replaced_text;  ///< What was in force at the latest run's start, if not this.
+
+  const std::string& text_at_run_start() const { return replaced_text ? *replaced_text : source.text; }
 };
 
 Configured configured_by(const Config& config);

@@ -81,6 +81,15 @@ Result<DumpManifest> parse_dump_manifest(ByteView bytes) {
   return std::move(*manifest);
 }
 
+uint64_t rank_as_forerunner(const BlobId& head, const BlobId& other) {
+  constexpr uint64_t counts = DumpSeries::max_count;
+  if (other.writer != head.writer || !DumpSeries::is_manifest(other) ||
+      DumpSeries::count_of(other) >= DumpSeries::count_of(head)) {
+    return 0;
+  }
+  return 1 + DumpSeries::count_of(other) + (other.serial / counts == head.serial / counts ? counts : 0);
+}
+
 std::optional<BlobRef> twin_after(std::span<const ManifestRef> heads, const BlobId& head) {
   const auto found =
       std::ranges::adjacent_find(heads, [&](const ManifestRef& first, const ManifestRef& next) {

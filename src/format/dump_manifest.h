@@ -65,6 +65,10 @@ Result<DumpManifest> parse_dump_manifest(ByteView bytes);
 /// The twin of one of a record's heads, if that follows it.
 std::optional<BlobRef> twin_after(std::span<const ManifestRef> heads, const BlobId& head);
 
+/// If a head and its twin are lost, an earlier manifest of that share stands in, so that they cost only their
+/// own packs. The best is the last by the same writer, or else by another. 0 if `other` is none.
+uint64_t rank_as_forerunner(const BlobId& head, const BlobId& other);
+
 /// The names of a dump volume's blobs. They are made so that a storage node can list the volume's blobs, and
 /// find one readout node's manifests, without reading its disk.
 ///

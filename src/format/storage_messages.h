@@ -59,13 +59,17 @@ struct StorageOrders {
   bool means(RunNumber run, RunId id) const {
     return lineage.id_of(run) == id || lineage.id_of(run) == RunId{};
   }
-  bool frees(RunNumber run, RunId id) const { return released.contains(run) && means(run, id); }
-  /// All packs of the volume.
+  bool has_accepted_loss(VolumeId volume, RunId id) const {
+    return freed.accepted.contains(volume) && means(run_of(volume), id);
+  }
+  /// All packs of the volume, whenever they turn up.
   bool frees(VolumeId volume, RunId id) const {
-    return (released.contains(run_of(volume)) || freed.has_all_of(volume)) && means(run_of(volume), id);
+    return (released.contains(run_of(volume)) || freed.has_all_of(volume)) && means(run_of(volume), id) &&
+           !has_accepted_loss(volume, id);
   }
   bool frees(VolumeId volume, RunId id, const BlobId& pack) const {
-    return (released.contains(run_of(volume)) || freed.has(volume, pack)) && means(run_of(volume), id);
+    return (released.contains(run_of(volume)) || freed.has(volume, pack)) && means(run_of(volume), id) &&
+           !has_accepted_loss(volume, id);
   }
 
   friend bool operator==(const StorageOrders&, const StorageOrders&) = default;
@@ -233,6 +237,10 @@ struct PageSearch {
   Range<PageNumber> pages;
   Epoch earliest_epoch;
   Epoch latest_epoch;
+
+  Since<5> version_5;
+  /// The search is instead for the best forerunner of this lost manifest of a dump (dump_manifest.h).
+  std::optional<BlobId> lost_head;
 };
 
 /// A node that cannot tell yet does not answer.

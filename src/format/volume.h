@@ -58,11 +58,25 @@ struct LoggedVolume {
   bool is_cut() const { return triggers.end <= max_trigger_number; }
 };
 
+/// An operator has had the run freed although its copies lack something.
+struct AcceptedLoss {
+  RunNumber run;
+  uint64_t commands_before = 0;  ///< As in CommandHistory::count.
+
+  friend bool operator==(const AcceptedLoss&, const AcceptedLoss&) = default;
+};
+
 /// The packs that the storage nodes need not keep.
 struct FreedPacks {
   RangeSet<VolumeId> volumes;
   RangeSet<VolumeId> lossy;  ///< Those of them that were archived without some lost packs, which must stay.
   RangeSet<BlobId> lost;     ///< Has all those packs, and perhaps others.
+
+  Since<5> version_5;
+  /// Volumes that were freed with an accepted loss. What turns up of them later may be what was lost. So a
+  /// node deletes only files of `last_accepted`'s run, and only those that it had before that command (S9).
+  RangeSet<VolumeId> accepted;
+  AcceptedLoss last_accepted;
 
   bool has_all_of(VolumeId volume) const { return volumes.contains(volume) && !lossy.contains(volume); }
   bool has(VolumeId volume, const BlobId& pack) const {
@@ -85,6 +99,11 @@ struct VolumeLog {
   FreedPacks freed;  ///< What was `freeable` in a committed page that is on three nodes. This is the order.
   /// As `waiting`, for the dumps of runs that are cut. Each begins with the page of its first record.
   std::vector<LoggedVolume> dumps;
+
+  Since<5> version_5;
+  /// The first archived volumes that lack pages, up to max_logged_volumes. The cluster keeps all the rest of
+  /// them, so each can be written again if it has left both folders before its loss is accepted.
+  std::vector<LoggedVolume> unsettled;
 
   /// The archived volumes that lack something which may yet come back. Where version 4 has called all of a
   /// run's dumps archived unseen, its first volume stands for them.

@@ -67,4 +67,9 @@ void note_archived(LogState& state, RunNumber run, std::vector<ArchiveFolder> pa
   note_volume_in(state, run, std::move(pair));
 }
 
+bool are_at(std::span<const ArchiveFolder> folders, std::span<const std::filesystem::path> paths) {
+  return std::ranges::is_permutation(
+      folders, paths, {}, [](const ArchiveFolder& each) { return std::filesystem::path(each.path); });
+}
+
 }  // namespace pluck

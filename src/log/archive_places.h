@@ -27,4 +27,7 @@ void note_volume_in(LogState& state, RunNumber run, std::vector<ArchiveFolder> p
 /// run's others, and a known one does not.
 void note_archived(LogState& state, RunNumber run, std::vector<ArchiveFolder> pair);
 
+/// Whether the folders have these paths, in any order.
+bool are_at(std::span<const ArchiveFolder> folders, std::span<const std::filesystem::path> paths);
+
 }  // namespace pluck

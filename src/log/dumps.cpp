@@ -92,6 +92,11 @@ void close_dump(LogState& state, TriggerId trigger, PageNumber page) {
   state.dumps.open.erase(state.dumps.open.begin() + (dump - state.dumps.open.data()));
 }
 
+void drop_dump(LogState& state, TriggerId trigger) {
+  std::erase_if(state.dumps.open, [=](const OpenDump& each) { return each.accepted.trigger == trigger; });
+  free_unused_dump_numbers(state, run_of(trigger));
+}
+
 std::optional<std::string> describe_draining(const LogState& state) {
   std::vector<std::string> names;
   for (const OpenDump& dump : state.dumps.open) {

@@ -35,6 +35,8 @@ std::optional<uint32_t> volume_to_join(const LogState& state, const OpenDump& du
 void open_dump(LogState& state, OpenDump dump);
 /// This page has its record.
 void close_dump(LogState& state, TriggerId trigger, PageNumber page);
+/// A salvage has left nothing of it, so it gets no record.
+void drop_dump(LogState& state, TriggerId trigger);
 
 /// For an operator who has stopped something. Nothing if no dump is open.
 std::optional<std::string> describe_draining(const LogState& state);

@@ -1,6 +1,7 @@
 #include "log/volumes.h"
 
 #include <ranges>
+#include <set>
 
 #include "log/archive_places.h"
 #include "log/dumps.h"
@@ -120,22 +121,17 @@ void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {
   }
 }
 
+/// They hold back a release, which is an order at once.
+void repeat_accepted_losses(VolumeLog& volumes) {
+  volumes.freed.accepted = volumes.freeable.accepted;
+  volumes.freed.last_accepted = volumes.freeable.last_accepted;
+}
+
 /// No record names a pack with one of these numbers. A deposed leader may have had some stored.
 void free_unused(VolumeLog& volumes, const RangeSet<VolumeId>& numbers) {
   for (const Range<VolumeId> range : numbers.ranges) {
     volumes.archived.add(range);
     spare_nothing_of(volumes.freeable, range);
-  }
-}
-
-/// Which those are is known only once the run's last volume is archived, and each of its dumps is named.
-void free_unused_dump_numbers(LogState& state, RunNumber run) {
-  if (has_unlisted_dumps(state, run)) {
-    return;
-  }
-  state.dumps.uncut_runs.remove({run, run + 1});
-  if (const Range<VolumeId> all = dump_volumes_of(run); state.volumes.archived.contains(all.begin - 1)) {
-    free_unused(state.volumes, RangeSet<VolumeId>{{all}} - unarchived_dumps(state) - state.volumes.archived);
   }
 }
 
@@ -180,6 +176,16 @@ bool is_cut(const LogState& state, RunNumber run) {
   return has_waiting_volumes(state, run) || state.volumes.archived.overlaps(volumes_of(run));
 }
 
+bool has_several_storage_hosts(const Config& config, const LogState& state) {
+  std::set<std::string_view> hosts;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (std::ranges::count(state.retired, StorageId{node.index}) == 0) {
+      hosts.insert(node.host);
+    }
+  }
+  return hosts.size() > 1;
+}
+
 const LoggedVolume* find_volume(const LogState& state, VolumeId id) {
   const std::vector<LoggedVolume>& listed =
       is_dump_volume(number_of(id)) ? state.volumes.dumps : state.volumes.waiting;
@@ -209,6 +215,13 @@ RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes) {
     runs.add({run_of(begin) + (number_of(begin) == 0 ? 0 : 1), run_of(end)});
   }
   return runs;
+}
+
+bool is_closed(const LogState& state, RunNumber run) {
+  const auto is_open = [run](const LoggedVolume& volume) { return run_of(volume.id) == run && !volume.end; };
+  return has_stopped(state, run) && !has_open_dump(state, run) &&
+         std::ranges::none_of(state.volumes.waiting, is_open) &&
+         std::ranges::none_of(state.volumes.dumps, is_open);
 }
 
 bool is_wholly_archived(const LogState& state, RunNumber run) {
@@ -249,6 +262,9 @@ std::optional<PageNumber> first_unarchived_page(const LogState& state) {
       waiting.empty() ? std::nullopt : std::optional(waiting.front().first_page);
   const auto need = [&](PageNumber page) { first = std::min(page, first.value_or(page)); };
   for (const LoggedVolume& volume : state.volumes.dumps) {
+    need(volume.first_page);
+  }
+  for (const LoggedVolume& volume : state.volumes.unsettled) {
     need(volume.first_page);
   }
   for (const OpenDump& dump : state.dumps.open) {
@@ -332,6 +348,18 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
       }
     }
   }
+  if (knows_all) {
+    std::erase_if(state.volumes.unsettled, [id](const LoggedVolume& volume) { return volume.id == id; });
+  } else if (!is_released && !state.volumes.archived.contains(id) &&
+             state.volumes.unsettled.size() < max_logged_volumes && !verified.lost_pages.empty()) {
+    const LoggedVolume* listed = find_volume(state, id);
+    const LoggedVolume whole_run{.id = id,
+                                 .first_page = verified.pages.begin,
+                                 .triggers = verified.triggers,
+                                 .is_last = true,
+                                 .end = verified.end};
+    state.volumes.unsettled.push_back(listed != nullptr ? *listed : whole_run);
+  }
   note(id, verified.records, verified.lost_packs);
   free_unused_dump_numbers(state, run);
   return {};
@@ -342,21 +370,46 @@ void order_freed(LogState& state, FreedPacks packs) {
   state.archived.add(runs);
   state.released.add(runs);
   state.volumes.freed = std::move(packs);
+  repeat_accepted_losses(state.volumes);
 }
 
 Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool archive_is_on) {
   if (has_waiting_volumes(state, run) && archive_is_on) {
     return failure("the cluster is archiving run {} by itself; see `pluck status`", run);
   }
-  if (has_waiting_volumes(state, run) && state.volumes.archived.overlaps(volumes_of(run))) {
+  if (!is_closed(state, run) && state.volumes.archived.overlaps(volumes_of(run))) {
     return failure(
-        "a part of run {} is in the cluster's archive; put `[archive]` back to have the rest follow", run);
+        "run {} is archived in part, and the rest is not closed yet; repeat this once all of it has stopped "
+        "and is saved, or put `[archive]` back",
+        run);
   }
   return {};
 }
 
+void free_unused_dump_numbers(LogState& state, RunNumber run) {
+  if (has_unlisted_dumps(state, run)) {
+    return;
+  }
+  state.dumps.uncut_runs.remove({run, run + 1});
+  if (const Range<VolumeId> all = dump_volumes_of(run); state.volumes.archived.contains(all.begin - 1)) {
+    free_unused(state.volumes, RangeSet<VolumeId>{{all}} - unarchived_dumps(state) - state.volumes.archived);
+  }
+}
+
+void note_loss_accepted(LogState& state, RunNumber run) {
+  FreedPacks& freeable = state.volumes.freeable;
+  freeable.accepted.add(RangeSet<VolumeId>{{volumes_of(run)}} - (freeable.volumes - freeable.lossy));
+  freeable.last_accepted = {run, state.commands.count};
+  repeat_accepted_losses(state.volumes);
+}
+
+bool has_accepted_loss(const LogState& state, RunNumber run) {
+  return state.volumes.freed.accepted.overlaps(volumes_of(run));
+}
+
 void note_released(LogState& state, RunNumber run, bool is_archived) {
   VolumeLog& volumes = state.volumes;
+  std::erase_if(volumes.unsettled, [run](const LoggedVolume& volume) { return run_of(volume.id) == run; });
   if (is_archived) {
     unlist(volumes, volumes_of(run));
     volumes.archived.add(volumes_of(run));

@@ -15,6 +15,8 @@ void add_lost(RangeSet<BlobId>& lost, const BlobId& pack);
 
 /// Whether the run is archived volume by volume.
 bool is_cut(const LogState& state, RunNumber run);
+/// Whether the folders must be seen from two hosts.
+bool has_several_storage_hosts(const Config& config, const LogState& state);
 /// Null unless it is waiting.
 const LoggedVolume* find_volume(const LogState& state, VolumeId id);
 /// Nothing once the trigger's volume is archived, and its packs may be gone.
@@ -23,6 +25,8 @@ std::optional<VolumeId> unarchived_volume_of(const LogState& state, TriggerId tr
 bool is_in_closed_volume(const LogState& state, TriggerId trigger);
 /// The runs of which the set has every volume.
 RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes);
+/// Whether none of the run's volumes can gain a record.
+bool is_closed(const LogState& state, RunNumber run);
 bool is_wholly_archived(const LogState& state, RunNumber run);
 /// The stopped runs that were never cut, and are not archived.
 RangeSet<RunNumber> uncut_runs(const LogState& state);
@@ -31,8 +35,8 @@ RangeSet<RunNumber> uncut_runs(const LogState& state);
 bool has_unlisted_dumps(const LogState& state, RunNumber run);
 /// Whether the volume of a saved dump is one of those.
 bool is_unlisted(const LogState& state, VolumeId dumps);
-/// The lowest page that a waiting volume has. One that accepts a dump counts until that is written, since a
-/// new leader doubts all times of a freed page's windows.
+/// The lowest page that a waiting or unsettled volume has. One that accepts a dump counts until that is
+/// written, since a new leader doubts all times of a freed page's windows.
 std::optional<PageNumber> first_unarchived_page(const LogState& state);
 
 /// Null if no volume takes triggers.
@@ -53,9 +57,15 @@ void count_volume_bytes(LogState& state, uint64_t bytes);
 Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verified);
 /// Orders these packs to be deleted. A run that has none left counts as released to the archive.
 void order_freed(LogState& state, FreedPacks packs);
-/// Whether the run may be archived as one volume, by an operator's command.
+/// Whether the run may be archived to its end by an operator's command.
 Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool archive_is_on);
 /// An operator has released the run, and so accepted its losses. `is_archived`: all of it went to an archive.
 void note_released(LogState& state, RunNumber run, bool is_archived);
+/// Before that, if the copies lack something. It may be repeated, for what has come back since.
+void note_loss_accepted(LogState& state, RunNumber run);
+bool has_accepted_loss(const LogState& state, RunNumber run);
+/// Which those are is known only once the run's last volume is archived, and each of its dumps is named or
+/// given up.
+void free_unused_dump_numbers(LogState& state, RunNumber run);
 
 }  // namespace pluck

@@ -11,6 +11,11 @@ void PageArchive::find_newest(const LogState& /*state*/, PageNumber /*end*/, Blo
   soon([done = std::move(done)] { done(std::nullopt); });
 }
 
+void PageArchive::get_forgotten(const LogState& /*state*/, const BlobRef& /*pack*/,
+                                BlobSource::GetCallback done) {
+  soon(std::bind_front(std::move(done), loss("there is no archive")));
+}
+
 bool PageArchive::step() {
   const std::vector<std::function<void()>> due = std::exchange(due_, {});
   for (const std::function<void()>& work : due) {

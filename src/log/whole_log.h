@@ -16,6 +16,8 @@ class PageArchive {
   virtual void get(const LogState& state, const BlobRef& page, PageNumber number,
                    BlobSource::GetCallback done);
   virtual void find_newest(const LogState& state, PageNumber end, BlobSource::FindCallback done);
+  /// A pack of a volume that a salvage has made the log forget. The error is `lost` if there is none.
+  virtual void get_forgotten(const LogState& state, const BlobRef& pack, BlobSource::GetCallback done);
   /// Says whether it has called anything back.
   virtual bool step();
 

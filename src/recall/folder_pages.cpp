@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "recall/forgotten_volumes.h"
 #include "recall/run_blobs.h"
 
 namespace pluck {
@@ -72,7 +73,7 @@ class ShelvesOfHistory {
 
 class FolderPages final : public PageArchive {
  public:
-  explicit FolderPages(std::function<void()> wake) : threads_(std::move(wake)) {}
+  explicit FolderPages(std::function<void()> wake) : threads_(wake), forgotten_(std::move(wake)) {}
 
   void get(const LogState& state, const BlobRef& page, PageNumber number,
            BlobSource::GetCallback done) override {
@@ -104,7 +105,14 @@ class FolderPages final : public PageArchive {
     find_newest_page(threads_, history_->folders, patience, find, std::move(done));
   }
 
-  bool step() override { return threads_.step(); }
+  void get_forgotten(const LogState& state, const BlobRef& pack, BlobSource::GetCallback done) override {
+    forgotten_.get(state, pack, {0, pack.size}, patience, std::move(done));
+  }
+
+  bool step() override {
+    const bool has_given_packs = forgotten_.step();
+    return threads_.step() || has_given_packs;
+  }
 
  private:
   void follow(const LogState& state) {
@@ -118,6 +126,7 @@ class FolderPages final : public PageArchive {
 
   std::shared_ptr<const ArchivedHistory> history_;
   FolderThreads threads_;
+  ForgottenVolumes forgotten_;
 };
 
 }  // namespace

@@ -207,6 +207,10 @@ void RunBlobs::find_page(const PageSearch& search, FindCallback done) {
     nodes_->find_page(search, std::move(done));
     return;
   }
+  if (search.lost_head) {
+    find_forerunner(*search.lost_head, done);
+    return;
+  }
   // The search is narrow to keep out pages that were never committed. Volumes have none, and a catalog entry
   // does not list the epochs of all its pages.
   const bool asks_nodes = nodes_ != nullptr && !is_freed(search.pages.end - 1);
@@ -229,6 +233,32 @@ void RunBlobs::find_page(const PageSearch& search, FindCallback done) {
                                          done(stored && !stored->has_value() ? archived : stored);
                                        });
                    });
+}
+
+/// The nodes come first, since they may free it meanwhile.
+void RunBlobs::find_forerunner(const BlobId& head, const FindCallback& done) {
+  using Found = Result<std::optional<LabelledBlob>>;
+  const auto ask_folders = [this, head, done](const Found& stored) {
+    const auto best = std::make_shared<Found>(stored);
+    const auto rank = [head](const Found& found) {
+      return std::pair(rank_as_forerunner(head, found.value_or(std::nullopt).value_or(LabelledBlob{}).ref.id),
+                       !found);
+    };
+    const auto ask = [volumes = archive_->volumes, head](Shelves& shelves) {
+      return shelves.of(volumes).find_forerunner(head);
+    };
+    const auto take = [best, rank](const std::filesystem::path& /*folder*/, const Found& found) {
+      *best = rank(found) > rank(*best) ? found : *best;
+      return rank(found).first > 0;
+    };
+    folders_.ask<std::optional<LabelledBlob>>(place().folders, place().patience,
+                                              {ask, take, [best, done] { done(*best); }});
+  };
+  if (nodes_ == nullptr) {
+    ask_folders(std::nullopt);
+  } else {
+    nodes_->find_page({.lost_head = head}, ask_folders);
+  }
 }
 
 void RunBlobs::find_dump_pages(const RangeSet<uint64_t>& numbers,

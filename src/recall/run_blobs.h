@@ -68,6 +68,7 @@ class RunBlobs final : public BlobSource {
   void begin_with_nodes(const Held& search);
   /// Finishes the search if a folder has the blob.
   void ask_folders(const Held& search, bool is_thorough, const std::function<void(const Error&)>& otherwise);
+  void find_forerunner(const BlobId& head, const FindCallback& done);
   void find_folders_with(const VolumeShelf::Sought& sought, const std::function<void(Copies)>& done);
 
   BlobSource* nodes_;

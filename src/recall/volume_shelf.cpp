@@ -229,6 +229,37 @@ Result<std::vector<Page>> VolumeShelf::dump_pages(const RangeSet<uint64_t>& numb
   return pages.empty() && trouble_ ? tl::unexpected(*trouble_) : Result<std::vector<Page>>(std::move(pages));
 }
 
+Result<std::optional<LabelledBlob>> VolumeShelf::find_forerunner(const BlobId& head) {
+  std::vector<BlobEntry> entries;
+  const auto rank = [&](const BlobEntry& entry) { return rank_as_forerunner(head, entry.id); };
+  for (Volume& volume : dumps_) {
+    if (const std::optional<Outline>& known = outline(volume);
+        !known || !known->serials.contains(head.writer)) {
+      continue;
+    }
+    open(volume);
+    for (const RunVolumes::File& file : open_.front().pooled.files()) {
+      if (std::ranges::count(file.listed->spans, head.writer, &BlobSpan::writer) == 0) {
+        continue;
+      }
+      if (const Result<BlobIndex> index = read_blob_index(file.path, file.listed->size, file.listed->blobs);
+          !is_lost(index)) {
+        PLUCK_TRY(index);
+        std::ranges::copy_if(index->entries, std::back_inserter(entries),
+                             [&](const BlobEntry& entry) { return rank(entry) > 0; });
+      }
+    }
+  }
+  std::ranges::sort(entries, std::greater(), rank);
+  for (const BlobEntry& entry : entries) {
+    const BlobRef ref{entry.id, entry.size, entry.checksum};
+    if (const Result<Bytes> bytes = read({ref, {0, ref.size}}); !is_lost(bytes)) {
+      return bytes.map([&](const Bytes& /*sound*/) { return std::optional(LabelledBlob{ref}); });
+    }
+  }
+  return trouble_ ? tl::unexpected(*trouble_) : Result<std::optional<LabelledBlob>>();
+}
+
 std::optional<PageNumber> VolumeShelf::first_page() {
   for (Volume& volume : volumes_) {
     if (const std::optional<Outline>& known = outline(volume)) {

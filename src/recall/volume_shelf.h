@@ -44,6 +44,8 @@ class VolumeShelf {
   Result<std::optional<Page>> newest_page(Range<PageNumber> pages);
   /// As in BlobSource.
   Result<std::vector<Page>> dump_pages(const RangeSet<uint64_t>& numbers);
+  /// The best sound one, by rank_as_forerunner().
+  Result<std::optional<LabelledBlob>> find_forerunner(const BlobId& head);
 
   /// Of the first volume that is here.
   std::optional<PageNumber> first_page();

@@ -10,6 +10,7 @@ constexpr size_t manifests_ahead = 32;
 void DumpBlobs::add(std::span<const ManifestRef> heads) {
   for (const ManifestRef& head : heads) {
     if (heads_.insert(head.blob.id).second) {
+      ++not_lost_[head.blob.checksum];
       unread_.emplace(std::nullopt, head.blob);
     }
   }
@@ -32,10 +33,16 @@ std::optional<BlobRef> DumpBlobs::next() {
 }
 
 void DumpBlobs::take(const Reading& read) {
-  named_.push_back(read.entry->blob);
   const Result<DumpManifest>& manifest = read.entry->outcome.value();
+  if (is_lost(manifest) && was_lost(read.entry->blob.id)) {
+    return;  // It has no forerunner.
+  }
+  named_.push_back(read.entry->blob);
   if (is_lost(manifest)) {
     lost_.insert(read.entry->blob.id);
+    if (heads_.contains(read.entry->blob.id) && --not_lost_.at(read.entry->blob.checksum) == 0) {
+      reading_.push_back({manifests_.open_forerunner(*read.entry), true});
+    }
     return;
   }
   if (!manifest) {

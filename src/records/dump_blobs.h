@@ -38,7 +38,8 @@ class DumpBlobs {
   ManifestCache manifests_;
   std::set<BlobId> heads_;
   std::set<BlobId> lost_;
-  std::set<Checksum> followed_;  ///< Of the heads that were read. A twin has the same.
+  std::map<Checksum, size_t> not_lost_;  ///< How many of a head and its twin.
+  std::set<Checksum> followed_;          ///< Of the heads that were read. A twin has the same.
   /// By their first samples. A head has none.
   std::multimap<std::optional<SampleIndex>, BlobRef> unread_;
   std::deque<Reading> reading_;

@@ -86,20 +86,27 @@ Record DumpCells::record_of(LinkRange links, SampleRange samples) const {
   return record;
 }
 
-/// A twin takes the place of a head that is lost.
+/// A twin takes the place of a head that is lost. If that is lost too, its forerunner is awaited.
 bool DumpCells::has_heads(Pending& pending) {
+  const auto is_gone = [](const ManifestCache::Held& head) {
+    return head->outcome && is_lost(*head->outcome);
+  };
+  bool has_all = true;
   for (ManifestCache::Held& head : pending.manifests) {
-    if (head->outcome && is_lost(*head->outcome)) {
+    if (is_gone(head)) {
       const std::optional<BlobRef> twin = twin_after(pending.cell.whole->dump->manifests, head->blob.id);
       head = twin ? manifests_.open(*twin) : head;
     }
+    has_all = (is_gone(head) ? manifests_.open_forerunner(*head) : head)->outcome && has_all;
   }
-  return std::ranges::all_of(pending.manifests,
-                             [](const ManifestCache::Held& head) { return head->outcome.has_value(); });
+  return has_all;
 }
 
 void DumpCells::open_earlier(Pending& pending) {
-  for (const ManifestCache::Held& head : std::vector(pending.manifests)) {
+  for (ManifestCache::Held head : std::vector(pending.manifests)) {
+    if (head->forerunner) {
+      head = pending.manifests.emplace_back(head->forerunner);
+    }
     const Result<DumpManifest>& manifest = head->outcome.value();
     for (const EarlierManifest& earlier : manifest ? manifest->earlier : std::span<const EarlierManifest>()) {
       if (earlier.range.overlaps(pending.samples)) {

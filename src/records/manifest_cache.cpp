@@ -32,6 +32,23 @@ ManifestCache::Held ManifestCache::open(const BlobRef& blob) {
   return entry;
 }
 
+ManifestCache::Held ManifestCache::open_forerunner(const Entry& head) {
+  if (!head.forerunner) {
+    const auto entry = std::make_shared<Entry>(Entry{head.blob});
+    head.forerunner = entry;
+    const auto on_found = [this, entry](const Result<std::optional<LabelledBlob>>& found) {
+      if (const std::optional<LabelledBlob> best = found.value_or(std::nullopt)) {
+        entry->blob = best->ref;
+        read(entry, 1);
+      } else {
+        entry->outcome = found ? loss("no earlier manifest is left") : tl::unexpected(found.error());
+      }
+    };
+    blobs_.find_page({.lost_head = head.blob.id}, lifetime_.guard(on_found));
+  }
+  return head.forerunner;
+}
+
 void ManifestCache::read(const std::shared_ptr<Entry>& entry, int attempt) {
   blobs_.get(entry->blob, lifetime_.guard([this, entry, attempt](const Result<Bytes>& bytes) {
     if (bytes || is_lost(bytes) || attempt == read_attempts) {

@@ -16,7 +16,8 @@ class ManifestCache {
  public:
   struct Entry {
     BlobRef blob;
-    std::optional<Result<DumpManifest>> outcome;  ///< Nothing while it is on its way.
+    std::optional<Result<DumpManifest>> outcome;      ///< Nothing while it is on its way.
+    mutable std::shared_ptr<const Entry> forerunner;  ///< Once that has been asked for.
   };
   using Held = std::shared_ptr<const Entry>;
 
@@ -24,6 +25,8 @@ class ManifestCache {
 
   /// Starts reading it, unless it is known.
   Held open(const BlobRef& blob);
+  /// The same for what stands in for a lost head. If nothing does, it ends as the head's own blob, lost.
+  Held open_forerunner(const Entry& head);
 
  private:
   void read(const std::shared_ptr<Entry>& entry, int attempt);

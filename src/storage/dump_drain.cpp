@@ -100,6 +100,18 @@ Instant DumpDrain::next_due(Instant now) const {
   return due;
 }
 
+std::optional<BlobId> find_forerunner(Inventory& inventory, uint32_t nodes, const BlobId& head) {
+  std::optional<BlobId> best;
+  for (StorageId node; node.value < nodes && DumpSeries::is_manifest(head); ++node) {
+    for (const BlobId& id : inventory.pairing(node).blobs.list({head.writer, 0}, {head.writer, UINT64_MAX})) {
+      if (rank_as_forerunner(head, id) > rank_as_forerunner(head, best.value_or(head))) {
+        best = id;
+      }
+    }
+  }
+  return best;
+}
+
 RangeSet<BlobId> blobs_of_share(Inventory& inventory, uint32_t nodes, DumpSeries series, uint32_t readout) {
   RangeSet<BlobId> blobs;
   for (const Range<BlobId> names : {series.manifests_of(readout), series.packs_of(readout)}) {

@@ -52,5 +52,7 @@ class DumpDrain {
 
 /// Those that the node holds.
 RangeSet<BlobId> blobs_of_share(Inventory& inventory, uint32_t nodes, DumpSeries series, uint32_t readout);
+/// The best that it holds, by rank_as_forerunner().
+std::optional<BlobId> find_forerunner(Inventory& inventory, uint32_t nodes, const BlobId& head);
 
 }  // namespace pluck

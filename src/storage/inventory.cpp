@@ -51,7 +51,7 @@ bool Pairing::erase(const BlobId& id) {
 
 SegmentId Inventory::add_segment(const SegmentName& name, uint64_t size) {
   const SegmentId id = ++next_segment_;
-  segments_.emplace(id, Segment{name});
+  segments_.emplace(id, Segment{.name = name, .known_since = orders_.commands});
   resize_segment(id, size);
   next_segment_number_ = std::max(next_segment_number_, name.number + 1);
   return id;
@@ -137,18 +137,41 @@ bool Inventory::is_freed(const SegmentName& name, const BlobId& id) const {
   return volume && orders_.frees(*volume, name.run_id, id);
 }
 
+bool Inventory::was_looked_at(const Segment& segment) const {
+  const std::optional<VolumeId> volume = segment.name.holds();
+  const AcceptedLoss& last = orders_.freed.last_accepted;
+  return volume && run_of(*volume) == last.run && orders_.has_accepted_loss(*volume, segment.name.run_id) &&
+         segment.known_since.value_or(UINT64_MAX) <= last.commands_before;
+}
+
+RangeSet<RunNumber> Inventory::returned_runs() const {
+  RangeSet<RunNumber> runs;
+  if (orders_.freed.accepted.empty()) {
+    return runs;
+  }
+  for (const auto& [id, segment] : segments_) {
+    const std::optional<VolumeId> volume = segment.name.holds();
+    if (volume && segment.copies > 0 && orders_.has_accepted_loss(*volume, segment.name.run_id) &&
+        !was_looked_at(segment)) {
+      runs.add({run_of(*volume), run_of(*volume) + 1});
+    }
+  }
+  return runs;
+}
+
 /// A pass that is under way is not begun again for new orders, which may come faster than passes end.
 bool Inventory::release(const StorageOrders& orders) {
   needs_pass_ = needs_pass_ || orders.freed != orders_.freed;
   orders_ = orders;
-  if (orders.freed.lossy.empty()) {
+  if (orders.freed.lossy.empty() && orders.freed.accepted.empty()) {
     sifted_out_.clear();
   }
   absl::btree_set<SegmentId> whole;
   absl::btree_set<SegmentId> lossy;
-  for (const auto& [id, segment] : segments_) {
+  for (auto& [id, segment] : segments_) {
+    segment.known_since = segment.known_since ? segment.known_since : orders.commands;
     const std::optional<VolumeId> volume = segment.name.holds();
-    if (volume && orders.frees(*volume, segment.name.run_id)) {
+    if ((volume && orders.frees(*volume, segment.name.run_id)) || was_looked_at(segment)) {
       whole.insert(id);
     } else if (volume && orders.freed.lossy.contains(*volume) &&
                orders.means(run_of(*volume), segment.name.run_id)) {
@@ -162,7 +185,8 @@ bool Inventory::release(const StorageOrders& orders) {
     release_from_.reset();
   } else if (release_from_) {
     const auto visit = [&](const BlobId& id) {
-      if (lossy.empty() || is_freed(segments_.at(segment_of(id).value()).name, id)) {
+      if (lossy.empty() || whole.contains(segment_of(id).value()) ||
+          is_freed(segments_.at(segment_of(id).value()).name, id)) {
         drop(id);
       }
     };
@@ -172,7 +196,10 @@ bool Inventory::release(const StorageOrders& orders) {
   }
   bool is_done = !release_from_ && !needs_pass_;
   for (const SegmentId id : whole) {
-    if (segments_.at(id).copies == 0) {
+    if (const Segment& segment = segments_.at(id); segment.copies == 0) {
+      if (was_looked_at(segment)) {
+        sifted_out_.insert(segment.name.salt);
+      }
       forget_segment(id);
     } else {
       is_done = false;

@@ -52,6 +52,8 @@ struct Segment {
   bool is_finished = false;
   bool is_copied_in = false;    ///< Something else has put it there, or changed its size, since the start.
   uint64_t readable_bytes = 0;  ///< How far the last scan got before its first error.
+  /// StorageOrders::commands when it turned up, or else in this process's first orders.
+  std::optional<uint64_t> known_since;
 
   /// Where `places` has the blob.
   std::optional<StoredCopy> place_of(const BlobId& id) const;
@@ -128,6 +130,8 @@ class Inventory {
   bool release(const StorageOrders& orders);
   /// Whether the last orders free this blob, which lies in a segment that stays for a lost pack's sake.
   bool is_freed(const SegmentName& name, const BlobId& id) const;
+  /// The runs of which it keeps packs that may be what an operator has accepted as lost.
+  RangeSet<RunNumber> returned_runs() const;
   /// Whether release() has found that this segment of a volume with lost packs has none of them.
   bool has_sifted_out(const SegmentName& name) const { return sifted_out_.contains(name.salt); }
 
@@ -139,7 +143,10 @@ class Inventory {
   /// It remembers only the latest. The file of another is loaded, and emptied again.
   bool has_emptied(const SegmentName& name) const { return std::ranges::count(emptied_, name.salt) > 0; }
   /// If the file comes back, it may have the last copy of a page that had been moved out of it.
-  void note_removed(const SegmentName& name) { std::erase(emptied_, name.salt); }
+  void note_removed(const SegmentName& name) {
+    std::erase(emptied_, name.salt);
+    sifted_out_.erase(name.salt);
+  }
   void for_each_in(SegmentId segment, absl::FunctionRef<void(const BlobId&)> visit) {
     copies_.for_each_in([&](SegmentId each) { return each == segment; }, visit);
   }
@@ -174,6 +181,8 @@ class Inventory {
 
  private:
   bool is_freed(const PageRank& page) const { return freed_.has(page.epoch, page.number); }
+  /// Whether the last look before the latest accepted loss has seen it.
+  bool was_looked_at(const Segment& segment) const;
   void drop(const BlobId& id);
   void unpair(const BlobId& id);
   void note_partners(const BlobId& page, size_t count);

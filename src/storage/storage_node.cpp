@@ -475,7 +475,9 @@ class StorageNode final : public Machine {
 
   void answer(Peer peer, const FindPage& find) {
     if (can_read_for(peer) && knows_what_it_lacks()) {
-      describe(inventory_.find_page(find.search),
+      const std::optional<BlobId>& head = find.search.lost_head;
+      describe(head ? find_forerunner(inventory_, config_.nodes_of(Role::storage).size(), *head)
+                    : inventory_.find_page(find.search),
                [this, peer, find](const std::optional<LabelledBlob>& page, const Bytes& /*bytes*/) {
                  world_.send(peer, PageFound{find.request, page});
                });
@@ -613,6 +615,12 @@ class StorageNode final : public Machine {
     }
     if (sharing_.alarm) {
       all.push_back(*sharing_.alarm);
+    }
+    if (const RangeSet<RunNumber> runs = inventory_.returned_runs(); !runs.empty()) {
+      all.push_back(fmt::format(
+          "it keeps packs of run {0} that came back after its loss was accepted: repeat `pluck archive --run "
+          "{0} --accept-losses` to archive and free them, or that `pluck release` to give them up",
+          runs.ranges.front().begin));
     }
     if (world_.now() < loss_alarm_until_) {
       all.push_back(fmt::format("copies were found damaged or gone ({} since the start): check the disk",

@@ -5,9 +5,10 @@
 namespace pluck {
 
 Result<Losses> write_index(Reader& reader, const RunInfo& run, const IndexContents& contents,
-                           const std::filesystem::path& path) {
+                           const std::filesystem::path& path, const std::function<void()>& on_created) {
   const auto& [triggers, livetime, livetime_lacks_pages, find_lost_samples] = contents;
   TableFile file(path);
+  on_created();
   RecordTables tables(file, run);
   Losses losses;
   const RecordQuery query{.numbers = triggers, .with_packs = find_lost_samples && !run.released};

@@ -21,6 +21,6 @@ struct IndexContents {
 ///
 /// The file must not exist, and is not synced. TableFile says what a failure means for the process.
 Result<Losses> write_index(Reader& reader, const RunInfo& run, const IndexContents& contents,
-                           const std::filesystem::path& path);
+                           const std::filesystem::path& path, const std::function<void()>& on_created);
 
 }  // namespace pluck

@@ -23,6 +23,9 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
   if (!proposes && !ledger.configured && fits(ledger.settings.selection, own.detector)) {
     in_force_.selection = ledger.settings.selection;
   }
+  if (ledger.configured) {
+    keep_text_at_run_start(*ledger.configured);
+  }
   restate();
 }
 
@@ -44,10 +47,21 @@ Result<> ConfigurationLog::apply(const Reconfigure& command) {
     return failure("this change needs a restart");
   }
   spdlog::info("an operator has applied a new configuration");
-  in_force_ = command.next;
+  keep_text_at_run_start(std::exchange(in_force_, command.next));
   in_force_.is_applied = true;
   restate();
   return {};
+}
+
+void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {
+  const std::string& text = earlier.text_at_run_start();
+  const bool is_needed = is_open(log_.state().phase) && text != in_force_.source.text;
+  in_force_.replaced_text = is_needed ? std::optional(text) : std::nullopt;
+}
+
+void ConfigurationLog::begin_run() {
+  in_force_.replaced_text.reset();
+  restate();
 }
 
 void ConfigurationLog::restate() {

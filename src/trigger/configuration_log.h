@@ -18,10 +18,14 @@ class ConfigurationLog {
   KnownConfiguration known() const;
 
   Result<> apply(const Reconfigure& command);
-  /// Logs it again, as each run does, so that a takeover needs no page from before the run.
+  /// Logs it again, so that a takeover needs no earlier page.
   void restate();
+  /// The same, for a run that starts under it.
+  void begin_run();
 
  private:
+  void keep_text_at_run_start(const Configured& earlier);
+
   const Config& own_;
   LogWriter& log_;
   Configured in_force_;

@@ -290,7 +290,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at, const std::string& co
   spdlog::info("starting run {}", run);
   at = clock_.begin_run(at);
   open_settings_ = next_settings_;
-  configuration_.restate();
+  configuration_.begin_run();
   const RunEvent started{run, at, RunStarted{.settings = *open_settings_, .comment = comment}};
   const PageNumber page = log_.append(started);
   restatement_ = as_restatement(started, page);
@@ -443,6 +443,9 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
   }
   LogState& state = log_.change_state();
   state.released.add({release.run, release.run + 1});
+  if (!release.last_look.empty()) {
+    note_loss_accepted(state, release.run);
+  }
   note_released(state, release.run, !release.archive.empty());
   if (!release.archive.empty()) {
     note_archived(state, release.run, std::move(release.archive));

@@ -9,7 +9,6 @@ from harness.archives import archive, folders, logged_packs
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import SMALL, TWO, cut_power, save, start_hosts
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_archivers import archiving, wait_until_archived  # noqa: F401
 
@@ -102,9 +101,7 @@ def test_records_are_whole_although_the_log_has_forgotten_their_volume(forgotten
     assert not {"data_lost", "archive_trouble"} & set(cluster.status()["alarm_kinds"])
 
 
-@open_bug(846, "a retry after a salvage is told of a loss", always_shows=False)
 def test_retries_call_those_records_complete(forgotten):
     cluster, lines, _ = forgotten
     outcomes = cluster.submit(*lines)
-    with known_bug():
-        assert all(outcome.last["complete"] for outcome in outcomes)
+    assert all(outcome.last["complete"] for outcome in outcomes)

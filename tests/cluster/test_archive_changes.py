@@ -5,10 +5,9 @@ import shutil
 import pytest
 
 from harness import blobs
-from harness.archives import archive, folders, manifest, volumes
+from harness.archives import archive, blobs_in, folders, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, release, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_freed_log import await_freed, retried
@@ -38,10 +37,6 @@ def test_a_run_is_read_from_old_and_new_folders_and_at_their_new_paths(archiving
     records = cluster.objects("get", "1-6")
     cluster.down()
     away.rename(old[1])
-    cluster.reconfigure(settings={})
-    cluster.up()
-    assert "put `[archive]` back" in archive(cluster, old, expect=1).stderr
-    cluster.down()
     start_with(cluster, new := folders(cluster, "c", "d"))
     wait_until_archived(cluster)
     await_freed(cluster, new[0], 1)
@@ -124,7 +119,7 @@ def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noq
     lost, whole, lossy = archive_without_a_page(cluster, pair)
     eventually(lambda: cluster.objects("runs", expect=None)[0]["samples"] == "archived", "`runs` to say so")
     tape = {each: each.rename(cluster.root / f"tape-{n}") for n, each in enumerate(whole[:-1])}
-    assert "neither folder has volume" in archive(cluster, pair, "--accept-losses", expect=1).stderr
+    assert "neither folder has volume" in archive(cluster, pair, expect=1).stderr
     for folder in pair:
         shutil.rmtree(folder / "run-000001" / whole[-1].name)
     for each in lossy:
@@ -133,14 +128,15 @@ def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noq
     eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed further")
 
 
-@open_bug(469, "a loss cannot be accepted once its volume is deleted")
 def test_a_loss_can_be_accepted_after_its_volume_was_deleted(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     lost, _, lossy = archive_without_a_page(cluster, pair)
+    before = blobs_in(pair[0])
     for each in lossy:
         shutil.rmtree(each)
     accepted = archive(cluster, pair, "--accept-losses", expect=None)
-    with known_bug():
-        assert "neither folder has volume" not in accepted.stderr
+    assert "neither folder has volume" not in accepted.stderr
     assert accepted.returncode == 0, accepted.stderr
+    packs = {name: blob for name, blob in before.items() if not blob[0]}
+    assert packs and all(packs.items() <= blobs_in(folder).items() for folder in pair)
     eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed further")

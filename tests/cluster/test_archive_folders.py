@@ -1,14 +1,14 @@
 """The archive's folders are known by their marks, and not by their paths."""
 
 import shutil
+import signal
 
 import pytest
 
 from harness import blobs
-from harness.archives import archive, folders
+from harness.archives import archive, contents, folders, held_before_rename, volumes
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
-from harness.waiting import eventually
+from harness.waiting import PATIENCE_S, eventually
 
 
 @pytest.fixture
@@ -45,6 +45,34 @@ def test_a_bare_mount_point_gets_no_mark_whatever_it_is_called_or_holds(two_runs
     eventually(lambda: not blobs.packs(cluster, 2), "run 2 to be freed")
 
 
+def test_what_is_written_beneath_a_disk_that_has_left_frees_nothing(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 2)
+    cluster.stop_run()
+    pair = folders(cluster)
+    command = held_before_rename(cluster, 3, pair)  # It has marked both.
+    mark = pair[0] / "pluck-archive.json"
+    away = mark.rename(cluster.root / "on the disk")
+    command.send_signal(signal.SIGCONT)
+    _, errors = command.communicate(timeout=PATIENCE_S)
+    assert command.returncode == 1 and "Mount the folder" in str(errors)
+    assert cluster.objects("runs")[0]["samples"] == "stored"
+    assert {volume.suffix for folder in pair for volume in volumes(folder)} == {".partial"}
+    away.rename(mark)
+    archive(cluster, pair)
+
+
+def test_another_volumes_files_stay_although_they_have_no_manifest(two_runs):
+    cluster, pair = two_runs
+    archive(cluster, pair, run=2)
+    (first,), (second,) = volumes(pair[0], 1), volumes(pair[0], 2)
+    shutil.rmtree(first)
+    (second.rename(first) / "manifest.json").unlink()
+    before = contents(pair[0])
+    assert "another volume's" in archive(cluster, pair, expect=1).stderr
+    assert contents(pair[0]) == before
+
+
 @pytest.fixture
 def linked(two_runs):
     _, (a, b) = two_runs
@@ -57,8 +85,6 @@ def test_archive_refuses_two_run_folders_that_are_one(linked):
     assert "only one copy" in archive(*linked, expect=1).stderr
 
 
-@open_bug(823, "one copy passes as two")
 def test_verify_takes_two_run_folders_that_are_one_for_one_copy(linked):
     verdict = linked[0].pluck("verify", "--run", 1, expect=None)
-    with known_bug():
-        assert verdict.returncode == 1
+    assert verdict.returncode == 1

@@ -53,7 +53,6 @@ def test_a_leader_that_has_looked_into_a_hanging_folder_can_end(configured, clea
             eventually(lambda: not is_alive(leader), "the leader to end", cluster.allow(12))
 
 
-@open_bug(955, "the index's scratch file is in the first folder")
 def test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index(running, cleanup):
     spoiled = []
 
@@ -76,11 +75,10 @@ def test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index(running, cle
     pair = archives.folders(cluster)
     if archives.archive(cluster, pair, expect=None).returncode != 0:
         archives.archive(cluster, pair)
-    with h5py.File(archives.volumes(pair[1])[0] / "index.hdf5") as index, known_bug():
+    with h5py.File(archives.volumes(pair[1])[0] / "index.hdf5") as index:
         index.visititems(assert_readable)
 
 
-@open_bug(955, "the index's scratch file is in the first folder")
 def test_a_folder_that_writes_files_only_in_order_takes_a_volume(running, cleanup):
     def in_order(path, data, offset):
         if offset != path.stat().st_size:
@@ -89,8 +87,7 @@ def test_a_folder_that_writes_files_only_in_order_takes_a_volume(running, cleanu
 
     cluster = with_a_stopped_run(running)
     FileServer(cluster.root / "a", cleanup, in_order)
-    with known_bug():
-        archives.archive(cluster, archives.folders(cluster))
+    archives.archive(cluster, archives.folders(cluster))
 
 
 @open_bug(956, "sound volumes fail on mounts that hide open files")

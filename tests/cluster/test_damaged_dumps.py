@@ -8,7 +8,6 @@ import pytest
 from checker.records import gaps
 from harness import blobs
 from harness.archives import archive, folders
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_holes import cold_start_without
@@ -70,11 +69,15 @@ def test_a_lost_earlier_manifest_costs_its_own_packs_and_a_missing_volume_is_nam
     assert json.loads(archive(cluster, pair, "--json", expect=None).stdout)["absent_dumps"] == [[1, 1]]
 
 
-@open_bug(903, "a lost manifest takes sound packs with it")
 def test_a_lost_head_and_twin_cost_no_earlier_samples(running):
     cluster = running(**PATIENT)
     _, manifests = saved_dump(cluster)
     cold_start_without(cluster, *manifests[-2:])
     (record,) = cluster.objects("get", 1, "--with-damaged", expect=None)
-    with known_bug():
-        assert all(fragment["spans"] for fragment in record["fragments"])
+    assert all(fragment["spans"] for fragment in record["fragments"])
+    assert {gap.reason for gap in gaps(record)} <= {"lost"}
+
+    archive(cluster, pair := folders(cluster), "--accept-losses")
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    for source in ((), ("--archive", pair[1])):
+        assert cluster.objects("get", "--run", 1, 1, "--with-damaged", *source, expect=None) == [record]

@@ -30,7 +30,6 @@ def test_a_start_that_would_leave_records_behind_is_refused(running, new_folder)
         assert started.returncode != 0
 
 
-@open_bug(825, "swapped folders stop the archive")
 def test_the_archive_goes_on_after_its_folders_have_exchanged_their_paths(archiving):  # noqa: F811
     cluster, (a, b) = archiving()
     save(cluster, "first", 1)
@@ -42,5 +41,4 @@ def test_the_archive_goes_on_after_its_folders_have_exchanged_their_paths(archiv
     between.rename(b)
     cluster.up()
     take_run(cluster, "second")
-    with known_bug():
-        eventually(lambda: cluster.objects("runs")[1]["samples"] == "archived", "run 2", cluster.allow(15))
+    eventually(lambda: cluster.objects("runs")[1]["samples"] == "archived", "run 2", cluster.allow(15))

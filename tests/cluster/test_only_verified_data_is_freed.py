@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import time
 
 import pytest
 
@@ -136,22 +135,66 @@ def test_a_release_frees_a_run_that_the_archive_could_not(archiving):  # noqa: F
     eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed")
 
 
-@open_bug(810, "a disk that comes back after its loss was accepted is emptied of that run")
-def test_a_pack_that_returns_after_its_loss_was_accepted_is_kept(running):
+@pytest.mark.parametrize("freed_by", ["archivers", "archive", "release"])
+def test_a_pack_that_returns_after_its_loss_was_accepted_is_kept(running, freed_by):
     cluster = running(**SMALL)
+    pair = folders(cluster)
     save(cluster, "key", 3)
     cluster.stop_run()
+    get = "get", "--run", 1, "1-3"
+    records = cluster.objects(*get)
+    cluster.reconfigure(settings=ARCHIVE if freed_by == "archivers" else {})
+    cluster.down()
     lost = logged_packs(cluster)[0]
     file = lost.places[0][0]
     backup = file.read_bytes()
-    with_storage_down(cluster, blobs.Blob.destroy, [lost])
+    lost.destroy()
+    cluster.up()
+    if freed_by == "archivers":
+        wait_for_alarm(cluster, "archived without some lost data")
+    for folder in pair if freed_by == "release" else ():
+        cluster.pluck("export", "--run", 1, folder, expect=1)
+
+    def accept():
+        command = "release" if freed_by == "release" else "archive"
+        cluster.pluck(command, "--run", 1, "--accept-losses", "--same-filesystem", *pair)
+        eventually(lambda: not list(cluster.root.glob("state/*/blobs/run1-*")), "the packs to go")
+
+    accept()
+    if freed_by == "archive":
+        file.write_bytes(backup)
+    else:
+        with_storage_down(cluster, file.write_bytes, [backup])
+    wait_for_alarm(cluster, "came back after its loss was accepted")
+
+    def has_two_copies():
+        packs = blobs.packs(cluster, 1)
+        return lost.name in {pack.name for pack in packs} and all(len(pack.holders()) > 1 for pack in packs)
+
+    eventually(has_two_copies, "repair")
+    accept()
+    for folder in () if freed_by == "release" else pair:
+        assert lost.name in blobs_in(folder)
+        assert cluster.objects(*get, "--archive", folder) == records
+
+
+@open_bug(1043, "a log page that returns after its loss was accepted is deleted")
+def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    cluster.down()
+    lost = blobs.page_with(cluster, "key1")
+    files = {blob.places[0][0] for blob in (lost, *blobs.packs(cluster, 1))}
+    backup = {file: file.read_bytes() for file in files}
+    lost.destroy()
+    cluster.up()
     archive(cluster, pair := folders(cluster), "--accept-losses")
-    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
-    file.write_bytes(backup)
-    deadline = time.monotonic() + cluster.allow(20)
-    eventually(lambda: not file.exists() or time.monotonic() > deadline, "the node to look at the file")
+    eventually(lambda: not any(file.exists() for file in files), "the run to be freed")
+    with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
+    archive(cluster, pair, "--accept-losses", expect=None)
     with known_bug():
-        assert lost.name in {pack.name for pack in blobs.packs(cluster, 1)} | set(blobs_in(pair[1]))
+        assert cluster.objects("get", "--run", 1, 2, expect=None)
 
 
 def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811

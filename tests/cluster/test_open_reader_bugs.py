@@ -21,7 +21,6 @@ def test_a_damaged_loose_volume_costs_no_other_run(running):
     assert len(cluster.objects("list", "--archive", loose, "--run", 2)) == 12
 
 
-@open_bug(890, "a manifest has a later configuration")
 def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     cluster.reconfigure(settings={**SHORT_VOLUMES, "selection.min_charge": 40})
@@ -34,5 +33,4 @@ def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa
     cluster.stop_run()
     wait_until_archived(cluster)
     last = manifest(max(pair[0].glob("*/volume-*[0-9a-f]")))
-    with known_bug():
-        assert "min_charge" not in last["configuration"]
+    assert "min_charge" not in last["configuration"]

@@ -49,7 +49,6 @@ def test_an_archived_runs_log_is_freed_behind_a_run_that_stays(running):
         eventually(lambda: is_freed(cluster, "second0"), "run 2's log to go", cluster.allow(15), every=0.5)
 
 
-@open_bug(959, "`pluck archive` cannot finish a run that the archivers began")
 def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early", 1)
@@ -60,9 +59,10 @@ def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving): 
     away.rename(pair[1])
     cluster.reconfigure(settings={})
     cluster.up()
-    archives.archive(cluster, pair, expect=None)
-    with known_bug():
-        eventually(lambda: not blobs.packs(cluster, 1), "the packs to go", cluster.allow(10), every=0.5)
+    archives.archive(cluster, pair)
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go", cluster.allow(10), every=0.5)
+    for source in ((), *(("--archive", folder) for folder in pair)):
+        assert cluster.objects("verify", "--run", 1, *source)[0]["records_checked"] == 2
 
 
 @open_bug(311, "restarts use up the inodes that a full disk keeps back")

@@ -4,12 +4,10 @@ import signal
 
 from harness.archives import folders, held_before_rename
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 from test_archivers import ARCHIVE, wait_until_archived
 
 
-@open_bug(907, "archivers delete the command's draft")
 def test_the_command_succeeds_although_an_archiver_overtakes_it(running):
     cluster = running(**SMALL)
     save(cluster, "key", 2)
@@ -27,5 +25,4 @@ def test_the_command_succeeds_although_an_archiver_overtakes_it(running):
     command.send_signal(signal.SIGCONT)
     _, errors = command.communicate(timeout=PATIENCE_S)
     assert cluster.verifies(1)
-    with known_bug():
-        assert command.returncode == 0, errors
+    assert command.returncode == 0, errors

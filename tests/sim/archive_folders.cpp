@@ -45,6 +45,17 @@ void FolderPagesModel::get(const LogState& state, const BlobRef& page, PageNumbe
   }
 }
 
+void FolderPagesModel::get_forgotten(const LogState& state, const BlobRef& pack,
+                                     BlobSource::GetCallback done) {
+  if (state.skipped.empty() || !folders_.both[0].blobs.contains(pack.id)) {
+    PageArchive::get_forgotten(state, pack, std::move(done));
+  } else if (folders_.is_hidden_from_leaders) {
+    soon(std::bind_front(std::move(done), failure("the folders cannot be read")));
+  } else {
+    soon(std::bind_front(std::move(done), folders_.both[0].blobs.at(pack.id).bytes));
+  }
+}
+
 void FolderPagesModel::find_newest(const LogState& /*state*/, PageNumber end, BlobSource::FindCallback done) {
   std::optional<LabelledBlob> newest;
   for (const auto& [id, blob] : folders_.both[0].blobs) {

@@ -37,6 +37,8 @@ struct ArchiveFolders {
   /// While it is set, any read of an archiver's walk may find its blob lost, and the next find it again.
   bool blobs_flicker = false;
   bool is_hidden_from_leaders = false;
+  /// While it is set, the first archiver that is to mark the folders has bare mount points in their place.
+  bool first_marker_lacks_them = false;
 
   bool is_any(Folder::Health health) const { return both[0].health == health || both[1].health == health; }
   bool both_have(const BlobId& id) const { return both[0].blobs.contains(id) && both[1].blobs.contains(id); }
@@ -67,6 +69,7 @@ class FolderPagesModel final : public PageArchive {
   void get(const LogState& state, const BlobRef& page, PageNumber number,
            BlobSource::GetCallback done) override;
   void find_newest(const LogState& state, PageNumber end, BlobSource::FindCallback done) override;
+  void get_forgotten(const LogState& state, const BlobRef& pack, BlobSource::GetCallback done) override;
 
  private:
   const ArchiveFolders& folders_;

@@ -93,14 +93,17 @@ class Archiver final : public Machine, private ArchiveWork {
       return std::make_unique<ShareTask>(shop_, *share);
     }
     const auto* check = std::get_if<CheckFolders>(&task.what);
-    return std::make_unique<QuickTask>(
-        shop_, std::bind_front(&Archiver::look_at_folders, this, check != nullptr && check->may_mark));
+    return std::make_unique<QuickTask>(shop_, std::bind_front(&Archiver::look_at_folders, this, task.marks,
+                                                              check != nullptr && check->may_mark));
   }
 
-  TaskResult look_at_folders(bool may_mark) {
+  TaskResult look_at_folders(const std::vector<ArchiveFolder>& expected, bool may_mark) {
+    if (may_mark && std::exchange(shop_.folders.first_marker_lacks_them, false)) {
+      bare_marks_.emplace();
+    }
     TaskResult result;
     for (size_t place = 0; place < 2; ++place) {
-      uint64_t& mark = shop_.folders.both.at(place).mark;
+      uint64_t& mark = bare_marks_ ? bare_marks_->at(place) : shop_.folders.both.at(place).mark;
       if (mark == 0 && !may_mark) {
         return {.error = "a folder has no mark"};
       }
@@ -108,9 +111,11 @@ class Archiver final : public Machine, private ArchiveWork {
       result.marks.push_back({mark, shop_.config.archive.dirs[place]});
     }
     std::ranges::sort(result.marks, {}, &ArchiveFolder::id);
-    return result;
+    return expected.empty() || expected == result.marks ? result
+                                                        : TaskResult{.error = "a folder has another mark"};
   }
 
+  std::optional<std::array<uint64_t, 2>> bare_marks_;
   Session session_;
   std::unique_ptr<BlobStore> blobs_;
   WithArchive source_;

@@ -135,9 +135,7 @@ void Loss::note_what_no_disk_has() {
   for (const auto& [id, blob] : trial_.cluster.archive->both[0].blobs) {
     if (blob.name.label.kind == BlobKind::pack || blob.name.label.page < state.first_page ||
         state.archived_pages.contains(blob.name.label.page)) {
-      if (left.insert(id).second) {
-        only_in_archive_.insert(id);
-      }
+      left.insert(id);
     }
   }
   for (const Node& node : trial_.config.nodes_of(Role::storage)) {
@@ -161,22 +159,10 @@ void Loss::note_what_no_disk_has() {
   }
 }
 
-/// A salvage can give up the page that called a volume archived. Its freed packs are then lost (S2).
-bool Loss::was_lost_before_it_was_archived(TriggerId trigger) const {
-  const std::vector<LoggedPage>& pages = trial_.ledger.pages();
-  const auto noted = std::ranges::find_if(
-      pages, [&](const LoggedPage& page) { return page.header.state.damaged.may_have(trigger); });
-  return noted != pages.end() && noted->header.state.salvaged_at &&
-         unarchived_volume_of(noted->header.state, trigger) &&
-         std::ranges::any_of(trial_.ledger.find(trigger)->packs,
-                             [this](const PackRef& pack) { return only_in_archive_.contains(pack.blob.id); });
-}
-
 void Loss::check_said_damaged() {
   for (const auto& [id, said_at] : trial_.answers.said_damaged()) {
-    trial_.findings.require(trial_.ledger.find(id) == nullptr || !had_its_packs(id, said_at) ||
-                                was_lost_before_it_was_archived(id),
-                            "answers", "{} is said to be incomplete, while its packs are there", name_of(id));
+    trial_.findings.require(trial_.ledger.find(id) == nullptr || !had_its_packs(id, said_at), "answers",
+                            "{} is said to be incomplete, while its packs are there", name_of(id));
   }
 }
 

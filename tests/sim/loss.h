@@ -45,7 +45,6 @@ class Loss final : private ReadObserver {
   void destroy(const BlobRef& blob);
   bool has_both_pages(TriggerId trigger);
   bool had_its_packs(TriggerId trigger, Duration at) const;
-  bool was_lost_before_it_was_archived(TriggerId trigger) const;
   bool carry_out(Action action);
   bool takes_a_new_run();
   bool is_hidden_from_a_new_leader(Range<PageNumber> pages) const;
@@ -65,7 +64,6 @@ class Loss final : private ReadObserver {
   Trial& trial_;
   std::set<PageNumber> lost_pages_;
   std::map<BlobId, Duration> lost_packs_;  ///< With the time of each loss, or zero if it is not known.
-  std::set<BlobId> only_in_archive_;
   std::map<TriggerId, Pages> pages_;
   bool has_lost_disks_ = false;
   size_t indexed_pages_ = 0;

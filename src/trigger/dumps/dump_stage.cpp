@@ -162,8 +162,7 @@ void DumpStage::log_a_record() {
     if (log_.state().damaged.exact.contains(trigger) && lacks_all(dump, missing)) {
       spdlog::error("nothing is left of the dump that is trigger {} of run {}", number_of(trigger),
                     run_of(trigger));
-      std::erase_if(log_.change_state().dumps.open,
-                    [=](const OpenDump& each) { return each.accepted.trigger == trigger; });
+      drop_dump(log_.change_state(), trigger);
       answers.saved_in = log_.draft_page();
       answers.has_record = false;
       return;

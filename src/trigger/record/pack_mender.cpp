@@ -1,6 +1,7 @@
 #include "trigger/record/pack_mender.h"
 
 #include "log/volumes.h"
+#include "log/whole_log.h"
 
 namespace pluck {
 namespace {
@@ -19,6 +20,7 @@ constexpr size_t most_remembered = 1U << 20;
 PackMender::PackMender(const TriggerContext& context, const LogWriter& log, Budget& budget)
     : world_(context.world),
       blobs_(context.blobs),
+      archive_(context.archive),
       log_(log),
       budget_(budget),
       hopeful_at_(world_.now()),
@@ -156,7 +158,14 @@ void PackMender::on_copies(const BlobRef& pack, const std::vector<StorageId>& ho
                           .volume = number_of(volume)};
     blobs_.add_copies(pack, label, std::move(*bytes), holders, lifetime_.guard(on_stored));
   };
-  blobs_.get(pack, lifetime_.guard(on_read));
+  // After a salvage, the nodes may have freed it for a volume that the log no longer knows (S2).
+  blobs_.get(pack, lifetime_.guard([this, pack, on_read](Result<Bytes> bytes) {
+    if (is_lost(bytes) && !log_.state().skipped.empty()) {
+      archive_.get_forgotten(log_.state(), pack, lifetime_.guard(on_read));
+    } else {
+      on_read(std::move(bytes));
+    }
+  }));
 }
 
 void PackMender::end(const BlobRef& pack, Case::State state) {

@@ -59,6 +59,7 @@ class PackMender {
 
   World& world_;
   BlobStore& blobs_;
+  PageArchive& archive_;
   const LogWriter& log_;
   Budget& budget_;
   absl::flat_hash_map<BlobId, Case> cases_;

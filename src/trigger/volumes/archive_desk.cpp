@@ -54,9 +54,7 @@ bool ArchiveDesk::answers(uint32_t archiver) const {
 }
 
 bool ArchiveDesk::are_configured(std::span<const ArchiveFolder> folders) const {
-  return std::ranges::is_permutation(folders, config_.archive.dirs, {}, [](const ArchiveFolder& each) {
-    return std::filesystem::path(each.path);
-  });
+  return are_at(folders, config_.archive.dirs);
 }
 
 void ArchiveDesk::step(const FirstUnsaved& first_unsaved) {
@@ -122,12 +120,18 @@ void ArchiveDesk::list_tasks(const FirstUnsaved& first_unsaved) {
   tasks_ = std::move(tasks);
 }
 
+/// A host that lacks a mount marks its bare mount point. So marks count only once a second host sees them.
 void ArchiveDesk::take_marks(uint32_t archiver) {
   const std::vector<ArchiveFolder>& marked = archivers_[archiver].state.marked;
-  const std::vector<ArchiveFolder>& logged = log_.state().volumes.folders;
-  // Where each host has folders of its own at those paths, two archivers may have marked in turn.
-  const bool is_wanted = are_configured(logged) ? archivers_[archiver].state.replaces == logged : true;
-  if (is_wanted && marked != logged && are_configured(marked) && marked[0].id < marked[1].id) {
+  if (are_configured(log_.state().volumes.folders) || !are_configured(marked) ||
+      marked[0].id >= marked[1].id) {
+    return;
+  }
+  if (marked != proposed_ && archiver == marker_) {
+    proposed_ = marked;
+    proposer_ = archiver;
+  }
+  if (marked == proposed_ && (archiver != proposer_ || !has_several_storage_hosts(config_, log_.state()))) {
     spdlog::info("the archive is in {} and {}", marked[0].path, marked[1].path);
     LogState& state = log_.change_state();
     state.volumes.folders = marked;
@@ -246,14 +250,16 @@ void ArchiveDesk::send_orders() {
       continue;
     }
     if (!orders) {
-      orders = {.as_of = log_.committed_state().lineage.position(log_.committed_place()),
-                .folders = are_configured(folders) ? folders : std::vector<ArchiveFolder>()};
+      orders = {.as_of = log_.committed_state().lineage.position(log_.committed_place())};
       for (uint32_t each = 0; each < archivers_.size(); ++each) {
         orders->fit.add({each, each + (is_fit(each) ? 1 : 0)});
       }
     }
     orders->mark =
         node.index == marker_ && now < marks_until_ && !are_configured(log_.state().volumes.folders);
+    orders->folders = are_configured(folders) ? folders
+                      : orders->mark          ? std::vector<ArchiveFolder>()
+                                              : proposed_;
     orders->jobs.clear();
     for (const auto& [id, task] : tasks_) {
       if (task.holder == node.index) {

@@ -66,6 +66,8 @@ class ArchiveDesk {
   uint32_t next_turn_ = 0;
   uint32_t marker_ = 0;
   Instant marks_until_{};
+  std::vector<ArchiveFolder> proposed_;  ///< The latest marker's, which the others are to look for.
+  uint32_t proposer_ = 0;
   uint64_t attempts_ = 0;
 };
 

@@ -83,6 +83,14 @@ TEST_P(Archiving, SmallDisksTakeAnyAmountAndAreBusyOnlyWhileTheArchiveIsOut) {
   EXPECT_EQ(volumes(trial).records, trial.ledger.state().counts.saved);
 }
 
+TEST_P(Archiving, AHostThatLacksTheMountAtTheFirstStartHoldsUpNoOther) {
+  Trial& trial = begin(with_archive(tight_config(3), 10min),
+                       [](Trial& fresh) { fresh.cluster.archive->first_marker_lacks_them = true; });
+  take_data(trial, 1s);
+  require_all_archived(trial);
+  EXPECT_FALSE(trial.cluster.archive->first_marker_lacks_them);
+}
+
 TEST_P(Archiving, SmallDisksTakeAnyAmountWhileAStorageNodeIsDead) {
   Trial& trial = begin(with_archive(tight_config(3), 10min));
   trial.faults.crash(trial.node(Role::storage, 2), 1h);

@@ -13,12 +13,13 @@ namespace pluck::sim {
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:
   /// Starts the cluster and its first run, and lets the rings fill.
-  Trial& begin(Config config = small_config()) {
+  Trial& begin(Config config = small_config(), const std::function<void(Trial&)>& prepare = [](Trial&) {}) {
     spdlog::set_level(spdlog::level::off);
     trial_.emplace(GetParam(), std::move(config));
     if (std::getenv("PLUCK_SIM_TRACE") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
       trial_->loop.tracer = [](std::string_view line) { fmt::print("{}\n", line); };
     }
+    prepare(*trial_);
     trial_->begin();
     trial_->run_for(trial_->config.ring_length());
     return *trial_;

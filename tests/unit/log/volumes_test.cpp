@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "format/storage_messages.h"
 #include "log/archive_places.h"
 #include "log/dumps.h"
 
@@ -193,6 +194,29 @@ TEST_F(Volumes, AReleaseEndsNoSearchForALostPage) {
   EXPECT_TRUE(note(1, lacking));
   EXPECT_EQ(length_of(state.volumes.lacking()), 1);
   EXPECT_TRUE(note(1, whole) && state.volumes.lacking().empty());
+}
+
+TEST_F(Volumes, AnAcceptedLossFreesNothingOfItsVolumeByNumber) {
+  EXPECT_TRUE(note(1, fill()));
+  VerifiedVolume lacking = fill(true);
+  add_lost(lacking.lost_packs, {5, 5});
+  EXPECT_TRUE(note(2, lacking));
+  const FreedPacks awaited = state.volumes.freeable;
+  state.released.add({run, run + 1});
+  note_loss_accepted(state, run);
+  note_released(state, run, true);
+  order_freed(state, awaited);
+  const StorageOrders orders{.released = state.released, .freed = state.volumes.freed};
+  EXPECT_TRUE(orders.frees(volume_id(run, 1), RunId{}));
+  EXPECT_FALSE(orders.frees(volume_id(run, 2), RunId{}) || orders.frees(volume_id(run, 2), RunId{}, {5, 5}));
+}
+
+TEST_F(Volumes, ARunIsArchivedOnceItsLastDumpIsDropped) {
+  open_dump(state, {.accepted = {trigger_id(run, 3)}});
+  EXPECT_TRUE(note(1, fill(true)) && !state.archived.contains(run));
+  drop_dump(state, trigger_id(run, 3));
+  order_freed(state, state.volumes.freeable);
+  EXPECT_TRUE(state.archived.contains(run));
 }
 
 TEST(LostPacks, TheSetIsBoundedAndNeverLeavesOneOut) {
