@@ -69,7 +69,7 @@ def wait_for_third_copies(cluster):
 
     def are_stored():
         on_three = {
-            blob.page for blob in stored_blobs(cluster) if len({file.parent for file, _ in blob.places}) == 3
+            blob.page for blob in stored_blobs(cluster) if len({file.parent for file, _ in blob.places}) >= 3
         }
         return on_three >= set(range(1, newest + 1))
 
