@@ -4,7 +4,6 @@ import shutil
 
 from harness.archives import archive, flip, folders, manifest, volumes
 from harness.histories import SMALL, save, take_run
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 

@@ -37,7 +37,8 @@ Instant VolumeKeeper::step() {
   }
   const bool is_on = context_.config.archive.is_on();
   const VolumeLog& volumes = log_.state().volumes;
-  if (!is_on && volumes.waiting.empty() && volumes.freed == volumes.freeable) {
+  if (!is_on && volumes.waiting.empty() && volumes.dumps.empty() && log_.state().dumps.open.empty() &&
+      volumes.freed == volumes.freeable) {
     return next_review_ = never;
   }
   next_review_ = now + review_interval;
