@@ -1,4 +1,4 @@
-"""Bugs of reading that are still open."""
+"""What a folder of volumes tells its readers."""
 
 import shutil
 

@@ -6,7 +6,6 @@ from checker.detector import SECOND
 from harness.client import decision
 from harness.freeing import wait_until_freed
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from harness.web import Site
 from test_archivers import SHORT_VOLUMES, archiving  # noqa: F401
@@ -43,7 +42,6 @@ def test_a_search_calls_nothing_lost_that_is_in_absent_folders(archiving):  # no
         assert "has lost" not in site.request("/api/records", key="archived key0")[1]
 
 
-@open_bug(970, "the alarm names only one of two absent archive folders")
 def test_the_alarms_name_both_absent_folders(archiving):  # noqa: F811
     cluster, pair = archiving()
     site = Site(cluster)
@@ -55,8 +53,7 @@ def test_the_alarms_name_both_absent_folders(archiving):  # noqa: F811
         alarms = str(site.get("overview")["alarms"])
         return all(str(folder) in alarms for folder in pair)
 
-    with known_bug():
-        eventually(are_named, "both folders to be named", cluster.allow(12))
+    eventually(are_named, "both folders to be named", cluster.allow(12))
 
 
 def test_the_runs_and_the_history_are_marked_once_they_are_stale(running, browser):  # noqa: F811
