@@ -1,16 +1,17 @@
 #include "dump/manifest_chain.h"
 
+#include "core/limit.h"
 #include "format/share_messages.h"
 
 namespace pluck {
 namespace {
 
 /// Of packs, and of gaps. Such a manifest has about 20 MB at most.
-constexpr size_t most_entries = 1U << 18;
+constexpr Limit most_entries{"entries of a manifest", 1U << 18, 4};
 
 template <class T>
 std::vector<T> take_some(std::vector<T>& list) {
-  const auto end = list.begin() + static_cast<ptrdiff_t>(std::min(list.size(), most_entries));
+  const auto end = list.begin() + static_cast<ptrdiff_t>(std::min(list.size(), most_entries()));
   std::vector<T> taken(std::make_move_iterator(list.begin()), std::make_move_iterator(end));
   list.erase(list.begin(), end);
   return taken;
@@ -52,7 +53,7 @@ void ManifestChain::add(std::optional<DumpPack> pack, std::span<const Gap> gaps)
 }
 
 bool ManifestChain::is_full() const {
-  return std::max(packs_.size(), gaps_.size()) >= most_entries / 2;
+  return std::max(packs_.size(), gaps_.size()) >= most_entries() / 2;
 }
 
 DumpManifest ManifestChain::draft() {

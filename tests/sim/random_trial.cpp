@@ -12,6 +12,7 @@
 #include "sim/lost_disks.h"
 #include "sim/lost_rack.h"
 #include "sim/mishap.h"
+#include "sim/small_limits.h"
 #include "sim/stall.h"
 #include "sim/tight_room.h"
 #include "sim/workload.h"
@@ -113,6 +114,10 @@ void add_to(Outcome& outcome, const Trial& trial) {
 Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_view)>& tracer) {
   SimRandom random(seed);
   Outcome outcome;
+  std::optional<SmallLimits> limits;
+  if (seed % 7 == 3) {
+    limits.emplace(seed);
+  }
   const auto run = [&](const Config& config, const std::function<void(Trial&)>& body) {
     Trial trial(random.next(), config);
     trial.loop.tracer = tracer;

@@ -4,12 +4,13 @@
 
 #include <bit>
 
+#include "core/limit.h"
 #include "log/catalog.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t most_list_bytes = 2U << 20;
+constexpr Limit most_list_bytes{"bytes of a page's lists", 2U << 20};
 
 /// They come in any order, but most lie close together.
 RangeSet<TriggerId> set_of(std::span<const TriggerId> triggers) {
@@ -71,7 +72,7 @@ uint32_t PageDraft::place_of(const PackList& list) {
 }
 
 bool PageDraft::lacks_room_for(std::span<const ListedPacks> lists) const {
-  return list_bytes_ > most_list_bytes && !std::ranges::all_of(lists, [this](const ListedPacks& packs) {
+  return list_bytes_ > most_list_bytes() && !std::ranges::all_of(lists, [this](const ListedPacks& packs) {
            return packs.list->is_single || list_places_.contains(packs.list->packs);
          });
 }

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "core/limit.h"
 #include "trigger/budget.h"
 
 namespace pluck {
@@ -10,7 +11,7 @@ namespace {
 
 /// Slices of about 17 ms.
 constexpr int slice_bits = 24;
-constexpr size_t most_doubted_ranges = 256;
+constexpr Limit most_doubted_ranges{"doubted ranges of keys", 256, 2};
 
 int64_t slice_of(DetectorTime t) {
   return nanoseconds(t) >> slice_bits;
@@ -145,8 +146,8 @@ void KeyIndex::forget(DetectorTime now, Duration retention) {
     }
   }
   sweep_from_ = next == slices_.end() ? INT64_MIN : next->first;
-  if (doubted_.ranges.size() > most_doubted_ranges) {
-    doubted_.coarsen(most_doubted_ranges / 2);
+  if (doubted_.ranges.size() > most_doubted_ranges()) {
+    doubted_.coarsen(most_doubted_ranges() / 2);
   }
 }
 

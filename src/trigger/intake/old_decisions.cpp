@@ -1,5 +1,7 @@
 #include "trigger/intake/old_decisions.h"
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr size_t enough_for_first = 8U << 20;
 constexpr size_t enough_for_second = max_waiting_bytes / 4;
 constexpr size_t little_bytes = 64U << 10;
 /// A search begins by sorting them, in one step.
-constexpr size_t most_sought = 1U << 16;
+constexpr Limit most_sought{"decisions of a search", 1U << 16};
 constexpr Duration first_patience = 250ms;
 constexpr Duration second_search_pause = 250ms;
 
@@ -74,7 +76,7 @@ void OldDecisions::start(Queue& queue, const BlobRef& head, Instant now) {
     return;
   }
   std::vector<OldDecision> sought;
-  while (!queue.waiting.empty() && sought.size() < most_sought) {
+  while (!queue.waiting.empty() && sought.size() < most_sought()) {
     sought.push_back(queue.take());
   }
   queue.search.emplace(blobs_, head, std::move(sought), now);

@@ -1,5 +1,6 @@
 #include "trigger/peers/demand.h"
 
+#include "core/limit.h"
 #include "core/result.h"
 
 namespace pluck {
@@ -7,7 +8,7 @@ namespace {
 
 /// Changes are noted this coarsely, so that neighbouring windows make one entry.
 constexpr int64_t change_samples = 64 * frame_samples;
-constexpr size_t most_changes = 64;
+constexpr Limit most_changes{"changed ranges of a module", 64, 4};
 /// Such a window loosens a bound too little for its overlaps to be worth finding.
 constexpr int64_t most_short_samples = 16 * frame_samples;
 
@@ -31,8 +32,8 @@ void Demand::Module::add_to_changed(SampleRange range) {
   range = {SampleIndex{range.begin.value / change_samples * change_samples},
            SampleIndex{(range.end.value + change_samples - 1) / change_samples * change_samples}};
   changed.add(range);
-  if (changed.ranges.size() > most_changes) {
-    changed.coarsen(most_changes / 4);
+  if (changed.ranges.size() > most_changes()) {
+    changed.coarsen(most_changes() / 4);
   }
   last_changed = *std::ranges::upper_bound(changed.ranges, range.begin, {}, &SampleRange::end);
 }

@@ -1,10 +1,12 @@
 #include "trigger/planning/left_pack_index.h"
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
 
 /// A reader fetches the index of each. Packs that small take less room as one than they have taken.
-constexpr size_t most_packs_for_a_job = 1024;
+constexpr Limit most_packs_for_a_job{"packs that a job takes over", 1024};
 
 SampleSet as_set(std::vector<SampleRange> ranges) {
   std::ranges::sort(ranges);
@@ -127,7 +129,7 @@ std::optional<LeftPackIndex::Taken> LeftPackIndex::take_from(Job& job, const Log
     bool has_taken_all = true;
     for (const auto& [place, stored] : parts) {
       const StoredPart& part = parts_[place];
-      const bool fits = taken.packs.size() < most_packs_for_a_job || places_in_taken.contains(place);
+      const bool fits = taken.packs.size() < most_packs_for_a_job() || places_in_taken.contains(place);
       has_taken_all = has_taken_all && fits;
       if (fits && strike_out(part, stored, lacking)) {
         const auto [entry, is_new] = places_in_taken.try_emplace(place, taken.packs.size());

@@ -1,10 +1,12 @@
 #include "trigger/planning/waiting_room.h"
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
 
 /// The end of a long stall must not keep the leader from etcd for so long that a standby takes over.
-constexpr int most_for_a_step = 2048;
+constexpr Limit most_for_a_step{"triggers that come due in a step", 2048};
 
 }  // namespace
 
@@ -54,7 +56,7 @@ Instant WaitingRoom::step(Now now, Budget& budget) {
       std::exchange(clock_changes_, modules_.clock_changes()) != modules_.clock_changes()) {
     misjudged_.swap(early_);
   }
-  int left = most_for_a_step;
+  size_t left = most_for_a_step();
   const auto may_go_on = [&] { return left > 0 && !budget.is_spent(); };
   const auto take_first = [&](Queue& queue) {
     const auto first = queue.extract(queue.begin());

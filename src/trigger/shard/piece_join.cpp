@@ -1,11 +1,12 @@
 #include "trigger/shard/piece_join.h"
 
+#include "core/limit.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t most_idle_slots = 1U << 14;
+constexpr Limit most_idle_slots{"idle slots for pieces", 1U << 14};
 
 void add_to(RecordPiece& whole, RecordPiece&& piece) {
   add_packs(whole.packs, std::move(piece.packs));
@@ -72,7 +73,7 @@ void PieceJoin::free_slot(uint32_t slot) {
   slots_[slot].packs.clear();
   slots_[slot].missing = std::vector<Gap>();
   free_slots_.push_back(slot);
-  if (free_slots_.size() == slots_.size() && slots_.size() > most_idle_slots) {
+  if (free_slots_.size() == slots_.size() && slots_.size() > most_idle_slots()) {
     slots_.clear();
     free_slots_ = std::vector<uint32_t>();
   }
