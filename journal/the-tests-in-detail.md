@@ -36,7 +36,7 @@ A third one in twenty also runs a cluster of two to four racks. Storage nodes ar
 One seed in five also runs a cluster that archives its runs, with volumes of 0.05 to 3 s, under the same faults or on the small disks. In the end every volume must be archived, and the disks free of packs unless something was lost.
 
 Another one in five also runs a cluster that takes dumps under those faults, half of them with an archive. Dumps overlap, are retried, and last up to twice the buffer and the hold.
-Beyond the usual causes, a gap in one is excused only if its writer or a storage node was out as the sample left the ring, or a disk was lost before `saved`.
+Beyond the usual causes, a gap in one is excused only if its writer was out or could reach no sound disk as the sample left the ring, or a disk with the only copy of one of that writer's blobs was lost before `saved`.
 
 ## Its checkers
 
@@ -55,7 +55,7 @@ A finding begins with its checker's name.
 | `freed log` | A freed page is in both folders, is older than the buffer, and has no trigger of an unarchived volume. The pages that are left have the settings and the configuration, and no node deletes its copy of one. |
 | `reproducible` | Each selection follows from the log |
 | `answers`, `reads` | Clients hear only what is committed, and readers miss nothing that was |
-| `retries`, `refusals` | An accepted decision is never refused, a refused one is not accepted, and each refusal has its cause |
+| `retries`, `refusals` | An accepted decision is never refused, a refused one is not accepted, and each refusal has [the cause that it names, at its own time](excuses-that-end-with-their-faults.md) |
 | `never dropped`, `recovers` | `stop` returns only when all is saved, but for what a new leader gave up because of a lost page, and dumps that have a first copy. Once the faults end, every decision gets its answer and every trigger its record. |
 | `bounded`, `carries on` | Claims fit the hold areas, no connection queues without limit and nothing spins; the limit of 2 s above |
 | `in time` | While one readout host's clock is wrong, the triggers on it are answered within the bound |

@@ -3,6 +3,22 @@
 #include "sim/findings.h"
 
 namespace pluck::sim {
+namespace {
+
+/// Order and repeats in a list of modules do not matter.
+std::string meaning_of(Decision decision) {
+  if (auto* listed = std::get_if<ListedModules>(&decision.selector)) {
+    std::ranges::sort(listed->modules);
+    listed->modules.erase(std::ranges::unique(listed->modules).begin(), listed->modules.end());
+  }
+  return std::string(encode(decision).text());
+}
+
+}  // namespace
+
+bool are_same(const Decision& a, const Decision& b) {
+  return meaning_of(a) == meaning_of(b);
+}
 
 Sender::Sender(SimNetwork& network, const Config& config, const std::string& name,
                std::function<void(const Attempt&)> on_news)
@@ -51,6 +67,7 @@ void Sender::note(const DecisionEvent& event) {
   attempt.heard_at = loop.elapsed();
   if (event.kind == DecisionEvent::Kind::refused) {
     attempt.refusal = event.reason;
+    attempt.refusal_detail = event.detail;
     loop.trace("{} hears {} refused: {}, {}", name, event.decision.key, name_of(event.reason), event.detail);
   } else if (event.kind == DecisionEvent::Kind::unknown) {
     attempt.is_unknown = true;

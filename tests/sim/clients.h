@@ -14,6 +14,9 @@
 
 namespace pluck::sim {
 
+/// Whether one is a retry of the other.
+bool are_same(const Decision& a, const Decision& b);
+
 /// One decision line: what a client sent, and what it has heard.
 struct Attempt {
   Decision decision;
@@ -22,6 +25,7 @@ struct Attempt {
   std::optional<TriggerId> trigger;
   std::optional<bool> complete;  ///< Set once it is saved.
   std::optional<RefusalReason> refusal;
+  std::string refusal_detail;
   bool is_unknown = false;  ///< The leader has said that the log has lost what became of it.
   bool abandoned = false;   ///< Its client died first.
 

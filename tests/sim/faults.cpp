@@ -1,5 +1,6 @@
 #include "sim/faults.h"
 
+#include "format/dump_manifest.h"
 #include "format/readout_messages.h"
 
 namespace pluck::sim {
@@ -16,6 +17,7 @@ void Faults::end_after(Duration length, std::function<void()> undo) {
 void Faults::heal() {
   loop_.trace("FAULT: all end");
   ambushes_.clear();
+  witnesses_.answers.refusals.note_healed();
   for (const auto& [number, undo] : std::exchange(undos_, {})) {
     undo();
   }
@@ -26,7 +28,30 @@ void Faults::excuse(NodeId place, Duration length) {
     witnesses_.gaps.note_unreachable(*readout, length);
   } else if (const auto storage = index_of(peer_of(place), config_.nodes_of(Role::storage))) {
     witnesses_.gaps.note_storage_trouble(StorageId{*storage}, length);
-    witnesses_.answers.note_storage_trouble(length);
+  }
+  excuse_refusals(place, length);
+}
+
+void Faults::excuse_refusals(NodeId place, Duration length) {
+  const auto is = [&](Role role) { return index_of(peer_of(place), config_.nodes_of(role)).has_value(); };
+  RefusalChecker& refusals = witnesses_.answers.refusals;
+  if (is(Role::readout)) {
+    refusals.note_readout_trouble(length);
+  } else if (is(Role::storage)) {
+    refusals.note_storage_trouble(length);
+  } else if (is(Role::trigger)) {
+    refusals.note_leader_trouble(length);
+  }
+}
+
+/// Before the disk changes. A blob that no node has acknowledged yet may be on its way to this one.
+void Faults::excuse_only_copies(StorageId node) {
+  const Copies& copies = witnesses_.copies;
+  for (const auto& [id, bytes] : copies.sent({BlobId{}, BlobId{UINT64_MAX, UINT64_MAX}})) {
+    if (DumpSeries::of(id) && (copies.must_keep(node, id) || copies.nodes_that_synced({.id = id}) == 0) &&
+        !copies.is_kept(id, std::span(&node, 1))) {
+      witnesses_.gaps.note_only_copy_lost(id.writer % DumpSeries::max_readouts);
+    }
   }
 }
 
@@ -55,6 +80,7 @@ void Faults::starve(const Node& node, int64_t stretch, Duration length) {
   loop_.trace("FAULT: {} is {} times as slow for {:.3f} s", node.name, stretch, seconds(length));
   SimWorld& world = cluster_.world(node);
   world.set_stretch(stretch);
+  excuse_refusals(node.id, length);
   end_after(length, [&world] { world.set_stretch(1); });
 }
 
@@ -86,8 +112,9 @@ void Faults::power_off(const std::string& host, Duration length) {
 
 void Faults::cut(NodeId from, NodeId to, Duration length) {
   loop_.trace("FAULT: {} cannot reach {} for {:.3f} s", name(from), name(to), seconds(length));
-  excuse(from, length);
-  excuse(to, length);
+  witnesses_.gaps.note_cut(from, to, length);
+  excuse_refusals(from, length);
+  excuse_refusals(to, length);
   cluster_.network.cut(from, to);
   end_after(length, [=, this] { cluster_.network.heal(from, to); });
 }
@@ -163,7 +190,7 @@ void Faults::drop_large_packets(const std::string& host, size_t bytes, Duration 
 
 void Faults::skew_clock(const std::string& host, Duration offset) {
   loop_.trace("FAULT: the clock of {} is off by {:.3f} s", host, seconds(offset));
-  witnesses_.answers.allow_clock_error(offset);
+  witnesses_.answers.refusals.note_clock(host, offset);
   for (const Node& node : config_.nodes_of(Role::readout)) {
     if (node.host == host) {
       witnesses_.gaps.note_skew(node.index, offset);
@@ -181,7 +208,7 @@ void Faults::jump_clock(const std::string& host, Duration offset, Duration lengt
 }
 
 void Faults::set_clock(const std::string& host, Duration offset) {
-  witnesses_.answers.allow_clock_error(offset);
+  witnesses_.answers.refusals.note_clock(host, offset);
   for (const Node& node : config_.nodes_of(Role::readout)) {
     if (node.host == host) {
       witnesses_.gaps.note_clock(node.index, offset);
@@ -209,18 +236,21 @@ void Faults::lose_time(const std::string& host, double rate, Duration since,
 
 void Faults::stop_etcd(Duration length) {
   loop_.trace("FAULT: etcd is down for {:.3f} s", seconds(length));
+  witnesses_.answers.refusals.note_leader_trouble(length);
   cluster_.etcd.available = false;
   end_after(length, [this] { cluster_.etcd.available = true; });
 }
 
 void Faults::cut_from_etcd(NodeId node, Duration length) {
   loop_.trace("FAULT: {} cannot reach etcd for {:.3f} s", name(node), seconds(length));
+  witnesses_.answers.refusals.note_leader_trouble(length);
   cluster_.etcd.cut_off.insert(node);
   end_after(length, [=, this] { cluster_.etcd.cut_off.erase(node); });
 }
 
 void Faults::shake_etcd(Duration length) {
   loop_.trace("FAULT: etcd is shaky for {:.3f} s", seconds(length));
+  witnesses_.answers.refusals.note_leader_trouble(length);
   cluster_.etcd.timeouts = loop_.random().one_of({0.02, 0.2, 0.6});
   cluster_.etcd.stale_reads = loop_.random().one_of({0.0, 0.1, 0.9});
   end_after(length, [this] { cluster_.etcd.timeouts = cluster_.etcd.stale_reads = 0; });
@@ -245,9 +275,9 @@ void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) 
               seconds(length));
   witnesses_.gaps.note_storage_trouble(node, length);
   if (trouble == DiskTrouble::full || trouble == DiskTrouble::small) {
-    witnesses_.answers.allow_small_disks();
+    witnesses_.answers.refusals.note_small_disk(length);
   }
-  witnesses_.answers.note_storage_trouble(length);
+  witnesses_.answers.refusals.note_storage_trouble(length);
   SimDisk& disk = cluster_.disk(node);
   SimDiskConditions& conditions = disk.conditions;
   switch (trouble) {
@@ -294,7 +324,7 @@ bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> do
   constexpr std::array words{"wiped", "rolled back", "damaged"};
   loop_.trace("FAULT: the disk of storage-{} is {}", node, words.at(static_cast<size_t>(loss)));
   lost_disk_ = node;
-  witnesses_.gaps.note_disk_lost();
+  excuse_only_copies(node);
   if (downtime) {
     crash(config_.nodes_of(Role::storage)[node.value], *downtime);
   }
@@ -318,7 +348,7 @@ void Faults::misplace_folder(StorageId node, const SimDisk::Files& folder, Durat
   has_misplaced_folder_ = true;
   const auto restart_on = [this, node](const SimDisk::Files& files) {
     lost_disk_ = node;
-    witnesses_.gaps.note_disk_lost();
+    excuse_only_copies(node);
     crash(config_.nodes_of(Role::storage)[node.value], 1ms);
     cluster_.disk(node).roll_back(files);
   };

@@ -99,6 +99,8 @@ class Faults {
   void lose_time(const std::string& host, double rate, Duration since, const std::shared_ptr<bool>& is_over);
   void halt_again(NodeId place, Duration halt, Duration run, const std::shared_ptr<bool>& is_over);
   void excuse(NodeId place, Duration length);
+  void excuse_refusals(NodeId place, Duration length);
+  void excuse_only_copies(StorageId node);
   void garble(std::vector<Message>& messages);
   const std::string& name(NodeId place) const { return cluster_.network.name(place); }
 

@@ -23,6 +23,7 @@ void FreedLogChecker::on_commit() {
   if (const size_t before = std::exchange(checked_, freed); freed > before) {
     for (const LoggedPage& page : pages.first(freed).subspan(before)) {
       check_freed(page);
+      ever_freed_.insert(page.ref.id);
     }
     check_kept(pages.subspan(freed));
   }
@@ -92,7 +93,8 @@ void FreedLogChecker::check_removal(StorageId node, const std::string& file, std
     // After a salvage the log may have forgotten that it had freed them.
     findings_.require(!blobs.contains(page.ref.id) || !copies_.must_keep(node, page.ref.id) ||
                           copies_.had_doubled(node, page.ref.id) ||
-                          (ledger_.state().salvaged_at && cluster_.archive->both_have(page.ref.id)),
+                          (ledger_.state().salvaged_at && ever_freed_.contains(page.ref.id) &&
+                           cluster_.archive->both_have(page.ref.id)),
                       "freed log", "storage-{} deletes its only copy of page {}", node, page.header.number);
   }
 }

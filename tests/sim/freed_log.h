@@ -31,6 +31,7 @@ class FreedLogChecker {
   Findings& findings_;
   size_t checked_ = 0;  ///< How many pages.
   size_t vouched_ = 0;  ///< The same, when their deletion last waited for no page.
+  std::set<BlobId> ever_freed_;
 };
 
 }  // namespace pluck::sim

@@ -48,6 +48,24 @@ void GapChecker::note_links_frozen(uint32_t readout, Duration length) {
 
 void GapChecker::note_unreachable(uint32_t readout, Duration length) {
   readouts_[readout].unreachable.add(from_now(length + time_to_reconnect));
+  readouts_[readout].out.add(from_now(length + time_to_reconnect));
+}
+
+void GapChecker::note_cut(NodeId from, NodeId to, Duration length) {
+  const Range<Duration> cut = from_now(length + time_to_reconnect);
+  for (const auto& [one, other] : {std::pair(from, to), std::pair(to, from)}) {
+    const auto readout = index_of(peer_of(one), config_.nodes_of(Role::readout));
+    const auto storage = index_of(peer_of(other), config_.nodes_of(Role::storage));
+    if (readout) {
+      readouts_[*readout].unreachable.add(cut);
+    }
+    if (storage) {
+      storage_troubles_.add(cut);
+    }
+    if (readout && storage) {
+      readouts_[*readout].cut_from_disks[StorageId{*storage}].add(cut);
+    }
+  }
 }
 
 void GapChecker::note_memory_lost(uint32_t readout, Duration length) {
@@ -120,9 +138,9 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::overwritten && is_dump) {
-    explained.add(unwritable(readout, life));
+    explained.add(unwritable(readout, claimed_by, saved_at));
   }
-  for (const Range<Duration> loss : disk_losses_.ranges) {
+  for (const Range<Duration> loss : readout.only_copies_lost.ranges) {
     if (is_dump && taken.begin <= loss.begin && loss.begin < saved_at) {
       explained.add({taken.begin, loss.end + time_to_store});
     }
@@ -160,7 +178,8 @@ bool GapChecker::is_given_up_early(const LoggedTrigger& dump, Range<Duration> ta
 Range<Duration> GapChecker::surely_stored(const LoggedTrigger& dump, LinkId link) const {
   const Readout& readout = readouts_[config_.readout_of(link)];
   Range<Duration> calm{dump.announced_at.value_or(*dump.saved_at), *dump.saved_at};
-  if (!disk_losses_.empty() || !readout.clock.was_right({0s, calm.end}) ||
+  if (readout.only_copies_lost.overlaps({dump.submitted_at - time_to_store, calm.end}) ||
+      !readout.clock.was_right({0s, calm.end}) ||
       std::ranges::count(config_.simulation.faults, link, &LinkFault::link) > 0) {
     return {};
   }
@@ -175,16 +194,26 @@ Range<Duration> GapChecker::surely_stored(const LoggedTrigger& dump, LinkId link
 }
 
 /// The times of the samples that were in the ring or the hold area of a dump's writer while it was out or had
-/// no sound disk, and had left the buffer when it was back.
-RangeSet<Duration> GapChecker::unwritable(const Readout& readout, Range<Duration> life) const {
+/// no sound disk, and had left the buffer when it was back. Any other cut counts only if it can have kept the
+/// order from the writer: before the dump was announced, or after the writer was out.
+RangeSet<Duration> GapChecker::unwritable(const Readout& readout, Duration claimed_by,
+                                          Duration saved_at) const {
   RangeSet<Duration> outages = storage_troubles_;
-  for (const RangeSet<Duration>& troubles : troubles_by_storage_node_) {
+  for (StorageId node; node.value < troubles_by_storage_node_.size(); ++node) {
+    RangeSet<Duration> troubles = troubles_by_storage_node_[node.value];
+    if (const auto cuts = readout.cut_from_disks.find(node); cuts != readout.cut_from_disks.end()) {
+      troubles.add(cuts->second);
+    }
     outages = outages & troubles;
   }
-  outages.add(readout.unreachable);
+  for (const Range<Duration> outage : readout.unreachable.ranges) {
+    if (outage.begin < claimed_by || readout.out.overlaps(outage)) {
+      outages.add(outage);
+    }
+  }
   RangeSet<Duration> times;
   for (const Range<Duration> outage : outages.ranges) {
-    if (outage.begin < life.end) {
+    if (outage.begin <= saved_at) {
       times.add({outage.begin - config_.ring_length(), outage.end - config_.buffer});
     }
   }

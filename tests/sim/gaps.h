@@ -28,7 +28,10 @@ class GapChecker {
 
   /// Packs may not get to its disk.
   void note_storage_trouble(StorageId node, Duration length);
-  void note_disk_lost() { disk_losses_.add(from_now(1ns)); }
+  /// One path, which leaves both of its ends their other paths.
+  void note_cut(NodeId from, NodeId to, Duration length);
+  /// A disk is lost that may have had the only copy of something that this node wrote for a dump.
+  void note_only_copy_lost(uint32_t readout) { readouts_[readout].only_copies_lost.add(from_now(1ns)); }
   /// Every copy of it.
   void note_page_lost(PageNumber page) { lost_pages_.emplace(page, loop_.elapsed()); }
 
@@ -42,6 +45,9 @@ class GapChecker {
     RangeSet<Duration> links_dead;
     RangeSet<Duration> links_stopped;  ///< Dead or frozen.
     RangeSet<Duration> unreachable;
+    RangeSet<Duration> out;  ///< Unreachable on all of its paths.
+    std::map<StorageId, RangeSet<Duration>> cut_from_disks;
+    RangeSet<Duration> only_copies_lost;
     std::vector<Range<Duration>> memory_losses;
     HostClock clock;
   };
@@ -50,7 +56,7 @@ class GapChecker {
   bool is_written_off(const LoggedTrigger& trigger, LinkId link, Range<Duration> life) const;
   bool is_given_up_early(const LoggedTrigger& dump, Range<Duration> taken) const;
   Range<Duration> surely_stored(const LoggedTrigger& dump, LinkId link) const;
-  RangeSet<Duration> unwritable(const Readout& readout, Range<Duration> life) const;
+  RangeSet<Duration> unwritable(const Readout& readout, Duration claimed_by, Duration saved_at) const;
   bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
   Duration claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const;
   Duration reached_by(Range<Duration> loss, Duration latest) const;
@@ -67,7 +73,6 @@ class GapChecker {
   std::vector<Readout> readouts_;
   RangeSet<Duration> storage_troubles_;  ///< Of any node.
   std::vector<RangeSet<Duration>> troubles_by_storage_node_;
-  RangeSet<Duration> disk_losses_;
   std::map<PageNumber, Duration> lost_pages_;  ///< With the time of each loss.
 };
 

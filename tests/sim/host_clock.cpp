@@ -31,6 +31,14 @@ Duration HostClock::lead(Range<Duration> during) const {
   return most;
 }
 
+Duration HostClock::lag(Range<Duration> during) const {
+  Duration most{};
+  for (const Period& period : periods_) {
+    most = period.moments.overlaps(during) ? std::max(most, -period.last_offset) : most;
+  }
+  return most;
+}
+
 bool HostClock::was_right(Range<Duration> during) const {
   return std::ranges::none_of(
       periods_, [&](const Period& period) { return period.is_wrong() && period.moments.overlaps(during); });

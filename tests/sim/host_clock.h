@@ -21,6 +21,8 @@ class HostClock {
 
   /// The most that it was ahead between the two moments, and never less than zero.
   Duration lead(Range<Duration> during) const;
+  /// Likewise, behind.
+  Duration lag(Range<Duration> during) const;
   bool was_right(Range<Duration> during) const;
   /// The stamps still to come that a trigger, which was open between the two moments, need not wait for.
   RangeSet<Duration> given_up(const Config& config, Range<Duration> life) const;

@@ -3,7 +3,9 @@
 #include <regex>
 #include <set>
 
+#include "format/envelope.h"
 #include "sim/workload.h"
+#include "storage/stamp_file.h"
 
 namespace pluck::sim {
 
@@ -91,18 +93,49 @@ void restart_at_random(Trial& trial) {
   }
 }
 
-/// Two folders that have lost their last pages have gone back. If the third has heard of those, a plain
-/// salvage is refused, and the operator takes the later side that it names.
-SalvageChoice choice_after_rot(const SalvagePlan& plan) {
+/// The last page of whose commit the folder has heard.
+PageNumber stamp_on(const SimDisk& disk) {
+  PageNumber page;
+  for (const auto& [name, contents] : disk.files) {
+    if (const auto stamp =
+            name.starts_with("stamp-") ? open_envelope<FolderStamp>(contents.bytes) : std::nullopt) {
+      page = std::max(page, stamp->orders.as_of.page);
+    }
+  }
+  return page;
+}
+
+/// Whether two folders have lost rotten pages, and so are behind what a third has heard of.
+bool has_two_histories(Trial& trial, uint64_t rotten_pages) {
+  const std::span all(trial.ledger.pages());
+  const std::span rotten = all.last(std::min(all.size(), rotten_pages));
+  PageNumber furthest;
+  std::vector<PageNumber> gone_back;
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    const StorageId id{node.index};
+    const PageNumber stamp = stamp_on(trial.cluster.disk(id));
+    furthest = std::max(furthest, stamp);
+    if (std::ranges::any_of(
+            rotten, [&](const LoggedPage& page) { return trial.copies.has_acknowledged(id, page.ref.id); })) {
+      gone_back.push_back(stamp);
+    }
+  }
+  return furthest >= rotten.front().header.number &&
+         std::ranges::count_if(gone_back, [&](PageNumber stamp) { return stamp < furthest; }) >= 2;
+}
+
+}  // namespace
+
+SalvageChoice choice_after_rot(Trial& trial, uint64_t pages, const SalvagePlan& plan) {
   const std::string obstacle = plan.obstacle.value_or("");
   std::smatch later;
   if (!std::regex_search(obstacle, later, std::regex(R"(storage-(\d+) for the later one)"))) {
     return {};
   }
+  trial.findings.require(has_two_histories(trial, pages), "refusals",
+                         "a salvage is refused without cause: {}", obstacle);
   return {SalvageChoice::Kind::from, StorageId{static_cast<uint32_t>(std::stoul(later[1]))}};
 }
-
-}  // namespace
 
 void run_two_lost_disks(Trial& trial) {
   SimRandom& random = trial.loop.random();
@@ -122,16 +155,16 @@ void run_two_lost_disks(Trial& trial) {
     }
     trial.run_for(length);
   }
-  const bool rots = random.chance(0.25);
-  if (rots) {
-    cut_power_and_rot(trial, random.one_of<uint64_t>({1, 1, 2, 3}));
+  const uint64_t rotten = random.chance(0.25) ? random.one_of<uint64_t>({1, 1, 2, 3}) : 0;
+  if (rotten > 0) {
+    cut_power_and_rot(trial, rotten);
   } else {
     wipe_disks(trial, {node_at(0), node_at(1)}, first % 2 == 0 ? Bookmarks::kept : Bookmarks::lost);
     restart_at_random(trial);
   }
   trial.run_for(200ms);
   if (Salvager salvager(trial); salvager.await_verdict()) {
-    salvager.salvage(rots ? choice_after_rot(salvager.plan({})) : SalvageChoice{});
+    salvager.salvage(rotten > 0 ? choice_after_rot(trial, rotten, salvager.plan({})) : SalvageChoice{});
   }
   loss.settle();
 }

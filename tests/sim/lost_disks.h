@@ -35,6 +35,9 @@ void start_cold(Trial& trial);
 
 /// Cuts the power of every storage and trigger node, and damages every copy of the newest committed pages.
 void cut_power_and_rot(Trial& trial, uint64_t pages);
+/// If a plain salvage is refused after that, the operator takes the later side that the plan names. A refusal
+/// that the disks do not bear out is a finding.
+SalvageChoice choice_after_rot(Trial& trial, uint64_t pages, const SalvagePlan& plan);
 
 /// Wipes two disks of a settled trial under traffic, or lets its last pages rot, and salvages if need be.
 void run_two_lost_disks(Trial& trial);

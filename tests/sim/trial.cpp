@@ -49,12 +49,14 @@ void Trial::check_pace() {
 
 const Attempt& Trial::submit(Decision decision, size_t sender) {
   ledger.note_submitted(decision);
-  return senders.at(sender).submit(std::move(decision));
+  const Attempt& attempt = senders.at(sender).submit(std::move(decision));
+  answers.refusals.note_sent(attempt);
+  return attempt;
 }
 
 void Trial::command(Action action) {
   loop.trace("operator gives a command of kind {}", action.index());
-  answers.note_command();
+  answers.note_command(action);
   console.command(action, [this, action](const Result<>& result) { answers.check_command(action, result); });
 }
 

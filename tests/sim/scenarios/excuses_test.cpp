@@ -183,9 +183,27 @@ TEST_P(Excuses, SilenceCostsNothingThatWasPromised) {
 }
 
 TEST_P(Excuses, ALostDiskCostsADumpNothingThatCameLater) {
-  begin_until_the_fault().gaps.note_disk_lost();
+  begin_until_the_fault().gaps.note_only_copy_lost(0);
   EXPECT_TRUE(is_excused({overwritten, 9s, 4s, 30s}, true));
   EXPECT_FALSE(is_excused({overwritten, 9s, 4s, 30s, 100'000}, true));
+}
+
+TEST_P(Excuses, ALostDiskCostsOnlyTheWritersWhoseOnlyCopiesItHad) {
+  Trial& trial = begin_until_the_fault(small_config({.readouts = 2}));
+  trial.faults.lose_disk(StorageId{0}, Faults::DiskLoss::wiped, 100ms);
+  trial.gaps.note_only_copy_lost(1);
+  EXPECT_FALSE(is_excused({overwritten, 9s, 4s, 30s}, true));
+}
+
+TEST_P(Excuses, CutsCostADumpNothingWhileItsWriterHasItsOrderAndOneDisk) {
+  Trial& trial = begin_until_the_fault(small_config({.readouts = 1, .storage = 2}));
+  const NodeId writer = trial.node(Role::readout, 0).id;
+  trial.faults.cut(trial.leader().id, writer, 10s);
+  trial.faults.cut(writer, trial.node(Role::storage, 0).id, 10s);
+  trial.faults.cut(trial.node(Role::builder, 0).id, trial.node(Role::storage, 1).id, 10s);
+  EXPECT_FALSE(is_excused({overwritten, 12s, 4s, 30s}, true));
+  trial.faults.cut(writer, trial.node(Role::storage, 1).id, 10s);
+  EXPECT_TRUE(is_excused({overwritten, 12s, 4s, 30s}, true));
 }
 
 /// Only the checker hears that the run has stopped, and the trigger gets its record later.
@@ -198,7 +216,7 @@ TEST(Stop, MayNotComeBeforeARecordThoughAPageIsLost) {
       trial.submit({.key = "open", .t = trial.loop.clock() + 3s, .before = 1ms, .selector = AllModules{}});
   trial.await("acceptance", [&] { return open.trigger.has_value(); });
   loss.lose_page(PageNumber{1});
-  trial.answers.note_command();
+  trial.answers.note_command(SetPhase{RunNumber{1}, RunPhase::stopped});
   trial.answers.check_command(SetPhase{RunNumber{1}, RunPhase::stopped}, {});
   loss.settle();
   EXPECT_THAT(trial.findings.all(), Contains(StartsWith("never dropped")).Times(2));
