@@ -131,7 +131,6 @@ Instant Fetcher::step() {
   for (const JobClass job_class : all_classes) {
     ask_what_cap_allows(job_class, now);
   }
-  cap_.on_asked(has_waiting());
   return timer_.due();
 }
 
@@ -201,12 +200,8 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
 
 void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
-  const TcpCounters counters = world_.counters(readouts_.peer(request.readout))
-                                   .value_or(TcpCounters{.least_round_trip = Cap::no_network});
-  const uint32_t before =
-      std::exchange(sources_[request.readout].packets_out_of_order, counters.packets_out_of_order);
-  cap_.on_reply({request.bytes, world_.now() - pending.sent, counters.least_round_trip,
-                 counters.packets_out_of_order > before});
+  cap_.on_reply({request.bytes, world_.now() - pending.sent,
+                 world_.counters(readouts_.peer(request.readout)).has_value()});
 }
 
 void Fetcher::deliver(Pending& pending, Fetched reply, const Bytes& payload) {
@@ -215,7 +210,6 @@ void Fetcher::deliver(Pending& pending, Fetched reply, const Bytes& payload) {
 }
 
 void Fetcher::on_close(uint32_t readout) {
-  sources_[readout].packets_out_of_order = 0;
   for (const auto& [number, pending] : open_.take_all(readout)) {
     for (const Piece& piece : pending.request.pieces) {
       pending.draft->note_unanswered(piece);

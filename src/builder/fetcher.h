@@ -42,7 +42,6 @@ class Fetcher {
   struct Source {
     bool is_on_own_host = false;
     bool is_uncapped = false;
-    uint32_t packets_out_of_order = 0;
   };
 
   /// What is not in the rings is then asked for with the delivery `otherwise`.

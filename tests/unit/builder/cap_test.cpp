@@ -1,6 +1,5 @@
 #include "builder/cap.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -39,8 +38,6 @@ class Path {
         send({now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100,
               cap.lend(job_class, request_bytes)});
       }
-      cap.on_asked(wanted_ > 0);
-      most_waiting = std::max(most_waiting, wanted_);
     }
     return static_cast<double>((replies - before) * request_bytes) / (rate_ * seconds(length));
   }
@@ -56,19 +53,15 @@ class Path {
   Duration jitter{};
   /// A reply that finds the queue full is lost, and comes again a round trip later.
   uint64_t queue_capacity = UINT64_MAX;
-  /// The mean distance between losses that have nothing to do with the queue, unless it is 0.
-  uint32_t replies_per_stray_loss = 0;
   uint64_t longest_queue = 0;
   uint64_t replies = 0;
   uint64_t losses = 0;
-  uint64_t most_waiting = 0;  ///< Requests.
 
  private:
   struct Reply {
     Instant asked;
     Instant due;
     Cap::Loan loan;
-    bool was_lost = false;
   };
 
   void send(Reply reply) {
@@ -79,7 +72,7 @@ class Path {
   void enqueue(Reply reply) {
     if ((queue_.size() + 1) * request_bytes > queue_capacity) {
       ++losses;
-      send({reply.asked, now_ + round_trip_, std::move(reply.loan), true});
+      send({reply.asked, now_ + round_trip_, std::move(reply.loan)});
       return;
     }
     reply.due = port_free_ = std::max(port_free_, now_) + Duration{std::llround(1e9 * request_bytes / rate_)};
@@ -94,9 +87,7 @@ class Path {
     }
     longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
     for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
-      const bool strayed = replies_per_stray_loss > 0 && dice_() % replies_per_stray_loss == 0;
-      cap.on_reply(
-          {request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost || strayed});
+      cap.on_reply({request_bytes, now_ - queue_.front().asked, true});
       ++replies;
     }
   }
@@ -127,24 +118,7 @@ TEST(Cap, SourcesThatStallAndAnswerTogetherOverflowNothing) {
   EXPECT_LE(path.longest_queue, shallow_queue);
 }
 
-TEST(Cap, EveryClassFillsALongPathWithJitter) {
-  for (const JobClass job_class : all_classes) {
-    Path path(300e6, 2ms);
-    path.job_class = job_class;
-    path.jitter = 4ms;
-    path.pull_for(500ms);
-    EXPECT_GT(path.pull_for(500ms), 0.9) << "class " << static_cast<int>(job_class);
-  }
-}
-
-TEST(Cap, FillsAPathWhoseSourcesTakeManyRoundTripsToAnswer) {
-  Path path(150e6, 3ms);
-  path.jitter = 40ms;
-  path.pull_for(2s);
-  EXPECT_GT(path.pull_for(1s), 0.95);
-}
-
-TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
+TEST(Cap, UnevenRepliesOnALongPathOverflowNothing) {
   for (const double rate : {25e6, 300e6}) {
     for (const Duration bunching : {tick, Duration(5ms)}) {
       Path path(rate, 3ms);
@@ -154,18 +128,18 @@ TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
       while (path.replies < 40'000) {
         path.pull_for(1s);
       }
-      EXPECT_LT(1000 * path.losses, path.replies)
-          << rate << " B/s, in bunches of " << bunching.count() << " ns";
+      EXPECT_EQ(path.losses, 0) << rate << " B/s, in bunches of " << bunching.count() << " ns";
     }
   }
 }
 
-TEST(Cap, FillsALongPathWithoutOverflowingAShallowQueue) {
+TEST(Cap, ASteadyLoadOnALongPathOverflowsNothing) {
   for (const double rate : {10e6, 25e6, 300e6}) {
     for (const Duration round_trip : {600us, 3000us}) {
       Path path(rate, round_trip);
       path.queue_capacity = shallow_queue;
-      EXPECT_GT(path.pull_for(10s), 0.95) << rate << " B/s, " << round_trip.count() << " ns";
+      EXPECT_GT(path.pull_for(10s) * rate, std::min(0.95 * rate, 40e6))
+          << rate << " B/s, " << round_trip.count() << " ns";
       EXPECT_EQ(path.losses, 0) << rate << " B/s, " << round_trip.count() << " ns";
     }
   }
@@ -186,53 +160,20 @@ TEST(Cap, BurstsOnALongPathOverflowNothing) {
   }
 }
 
-TEST(Cap, IsExpectedToFailToLoseNothingInBurstsOnAFastLongPath) {
+TEST(Cap, LosesNothingInBurstsOnAFastLongPath) {
   Path path(300e6, 3ms);
   path.jitter = 1ms;
   path.queue_capacity = shallow_queue;
   path.requests_per_burst = 200;
   path.burst_interval = 50ms;
   path.pull_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: a burst overflows the queue", "bug 121");
-}
-
-/// A builder of `full` at 20 kHz, for which the least cap is half of what it needs.
-TEST(Cap, GrowsAsFarAsALastingLoadNeeds) {
-  Path path(300e6, 4ms);
-  path.jitter = 2ms;
-  path.queue_capacity = shallow_queue;
-  path.requests_per_burst = 16;
-  path.burst_interval = 10ms;
-  path.pull_for(10s);
-  EXPECT_LT(path.most_waiting, 5 * path.requests_per_burst);
   EXPECT_EQ(path.losses, 0);
 }
 
-TEST(Cap, ARareLossCostsNothing) {
-  for (const auto& [rate, jitter] : {std::pair{300e6, 4ms}, std::pair{150e6, 40ms}}) {
-    Path path(rate, 3ms);
-    path.jitter = jitter;
-    path.pull_for(2s);
-    for (int loss = 0; loss < 5; ++loss) {
-      path.cap.on_reply({0, 3ms, 3ms, true});
-      EXPECT_GT(path.pull_for(500ms), 0.95) << rate << " B/s";
-    }
-  }
-}
-
-TEST(Cap, LossesThatGoOnUnderTheLeastCapAreThePathsOwn) {
-  for (const uint32_t replies_per_loss : {500, 50}) {
-    Path path(300e6, 3ms);
-    path.replies_per_stray_loss = replies_per_loss;
-    path.pull_for(10s);
-    EXPECT_GT(path.pull_for(2s), 0.9) << "one loss in " << replies_per_loss;
-  }
-}
-
-TEST(Cap, FillsALongPathWithADeepQueue) {
+TEST(Cap, AConfiguredOneFillsALongPath) {
   for (const double rate : {25e6, 300e6, 1250e6}) {
     for (const Duration round_trip : {500us, 3000us}) {
-      Path path(rate, round_trip);
+      Path path(rate, round_trip, Cap::most);
       path.pull_for(2s);
       EXPECT_GT(path.pull_for(500ms), 0.95) << rate << " B/s, " << round_trip.count() << " ns";
     }
@@ -266,15 +207,15 @@ TEST(Cap, BulkRequestsLeaveMostOfASlowShortPathToOthers) {
   EXPECT_EQ(path.longest_queue, request_bytes);
 }
 
-TEST(Cap, GrowsWithoutANetworkUntilAShortPathIsUsedToo) {
+TEST(Cap, GrowsWithoutANetworkUntilOneIsUsedToo) {
   Cap cap(0);
   for (int reply = 0; reply < 2000; ++reply) {
     const std::vector<Cap::Loan> loans = take_all(cap, bulk_class);
-    cap.on_reply({request_bytes, 2ms, Cap::no_network});
+    cap.on_reply({request_bytes, 2ms, false});
   }
   EXPECT_EQ(cap.bytes(), Cap::most);
-  cap.on_reply({request_bytes, 2ms, 50us});
-  cap.on_reply({request_bytes, 2ms, Cap::no_network});
+  cap.on_reply({request_bytes, 2ms, true});
+  cap.on_reply({request_bytes, 2ms, false});
   EXPECT_EQ(cap.bytes(), Cap::least);
 }
 

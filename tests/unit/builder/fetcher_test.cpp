@@ -246,18 +246,14 @@ TEST(Fetcher, TheTimeToWriteManyRequestsIsNotTakenForALongPath) {
   }
 }
 
-TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeALongPathLookShort) {
-  const auto jobs_finished = [](uint32_t on_own_host) {
-    Port port(20, 125e6, on_own_host);
-    port.round_trip = 3ms;
-    for (int job = 0; job < 250; ++job) {
-      port.fetch(JobClass::normal, 20, 16'000);
-      port.run_for(3ms);
-    }
-    return port.finished.size();
-  };
-  EXPECT_GT(jobs_finished(0), 225);
-  EXPECT_GT(jobs_finished(1), 225);
+TEST(Fetcher, ALongPathDoesNotRaiseTheCap) {
+  Port port(20, 125e6);
+  port.round_trip = 3ms;
+  for (int job = 0; job < 250; ++job) {
+    port.fetch(JobClass::normal, 20, 16'000);
+    port.run_for(3ms);
+  }
+  EXPECT_EQ(port.fetcher.cap_bytes(), Cap::least);
 }
 
 TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeQueuedRepliesLookLate) {
