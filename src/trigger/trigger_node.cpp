@@ -161,8 +161,9 @@ class TriggerNode : public Machine {
     if (slowness_.has_slow_paths()) {
       context_.etcd.avoid_own_host();
     }
-    succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt);
-    due = std::min(due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect()));
+    succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt, reception_.is_any_hung());
+    due = std::min(
+        due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect() || reception_.is_any_hung()));
     answer_hellos();
     late_witnesses_.step();
     return std::min({due, notes_.step(), blobs_->step(),
@@ -293,6 +294,9 @@ class TriggerNode : public Machine {
   void answer(Peer peer, const Probe& probe) {
     Fitness fitness = candidacy_.on_probe(probe, standby_.get(), [this] { return seats_.connect(); });
     fitness.pace = slowness_.own();
+    if (reception_.is_any_hung()) {
+      fitness.obstacle = hung_porter;
+    }
     if (probe.audition != 0 && standby_) {
       pace_.begin_audition(probe.audition, context_.world.now());
     }

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import processes
-from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.known_bugs import TRIES
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
@@ -53,7 +53,6 @@ def test_an_operators_mistakes_leave_the_lead_where_it_is(running):
     assert (cluster.leader(), cluster.status()["epoch"]) == (leader, epoch)
 
 
-@open_bug(642, "a leader whose porter is halted keeps the lead")
 def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
     """Each leader in turn, since on a busy machine the lead may move once for another reason."""
     attach, detach, any_thread = 16, 17, 0x40000000
@@ -69,8 +68,8 @@ def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
                 pytest.skip("this machine lets no single thread be halted")
             os.waitpid(porter, any_thread)
             try:
-                with known_bug():
-                    eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", 3)
+                limit = cluster.allow(3)
+                eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", limit)
             finally:
                 ptrace(detach, porter, None, None)
 

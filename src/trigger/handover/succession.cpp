@@ -32,7 +32,7 @@ Probe Succession::probe_for(const Node& colleague) const {
           .reason = is_chosen ? offer_->reason : ""};
 }
 
-void Succession::step(std::optional<Epoch> epoch) {
+void Succession::step(std::optional<Epoch> epoch, bool has_hung_porter) {
   const bool leads = epoch.has_value();
   const Instant now = world_.now();
   // A slow node may learn late that its last swap has succeeded.
@@ -42,6 +42,11 @@ void Succession::step(std::optional<Epoch> epoch) {
   leads_since_ = leads ? std::min(leads_since_, now) : never;
   if (offer_ && (!leads || now >= offer_->since + offer_lifetime || colleagues_.obstacle_of(*offer_->to))) {
     offer_.reset();
+  }
+  const auto any = [](const Colleague& /*one*/) { return true; };
+  if (const Colleague* const best = leads && !offer_ && has_hung_porter ? colleagues_.best(any) : nullptr) {
+    offer_ = {best, now, std::nullopt, std::string(hung_porter)};
+    spdlog::warn("offering the lead to {}: {}", best->node->name, offer_->reason);
   }
   if (const auto verdict = leads && !offer_ ? slowness_.judge() : std::nullopt) {
     spdlog::warn("offering the lead to {}: {}", verdict->quicker->node->name, verdict->cause);

@@ -7,6 +7,8 @@
 
 namespace pluck {
 
+inline constexpr std::string_view hung_porter = "its thread for clients stands still";
+
 /// The leader's side of a planned hand-over.
 ///
 /// 1. It offers the lead to a standby, and goes on working while that prepares (candidacy.h).
@@ -35,8 +37,9 @@ class Succession {
   /// long.
   bool is_complete() const { return offer_ && offer_->to->fitness.is_in_office; }
 
-  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow.
-  void step(std::optional<Epoch> epoch);
+  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow, or some clients
+  /// are not heard.
+  void step(std::optional<Epoch> epoch, bool has_hung_porter);
 
  private:
   using Colleague = Colleagues::Colleague;

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t clients_per_door = 48;
 constexpr size_t most_doors = 4;
 constexpr Duration attempt_interval = 10s;
+constexpr Duration longest_standstill = 500ms;
+/// With more time between two steps this thread was held up itself, and perhaps the whole process.
+constexpr Duration longest_step = 25ms;
 /// A Porter is not woken just to hear that less than this has arrived.
 constexpr size_t least_reported_room = 32U << 10;
 
@@ -22,8 +25,20 @@ Reception::Door::Door(Reception& reception, std::unique_ptr<Branch> thread)
   branch->start(porter);
 }
 
+void Reception::Door::watch(Duration elapsed) {
+  const uint64_t before = std::exchange(seen_done, done.load(std::memory_order_relaxed));
+  stood_still = seen_done == before && seen_done < posted ? stood_still + elapsed : 0ns;
+}
+
+bool Reception::Door::is_hung() const {
+  return stood_still >= longest_standstill;
+}
+
 Reception::Door* Reception::choose_door() {
-  Door* door = doors_.empty() ? nullptr : &*std::ranges::min_element(doors_, {}, &Door::clients);
+  Door* door = nullptr;
+  for (Door& each : doors_) {
+    door = !each.is_hung() && (door == nullptr || each.clients < door->clients) ? &each : door;
+  }
   if ((door == nullptr || door->clients >= clients_per_door) && doors_.size() < most_doors &&
       now() >= next_attempt_) {
     if (std::unique_ptr<Branch> thread = world_.branch("porter")) {
@@ -42,13 +57,17 @@ void Reception::end_step(const std::shared_ptr<const RunSettings>& settings) {
       ++guest.door->clients;
     }
   }
+  const Instant before = std::exchange(last_step_, now());
   for (Door& door : doors_) {
+    door.watch(std::min(last_step_ - before, longest_step));
     Porter::Errands& errands = door.errands;
     if (errands.settings != settings || !errands.outgoing.empty() || errands.paused ||
         errands.room_taken >= least_reported_room) {
       errands.settings = settings;
+      ++door.posted;
       door.branch->post([&door, due = std::exchange(errands, {.settings = settings})]() mutable {
         door.porter.run(std::move(due));
+        door.done.fetch_add(1, std::memory_order_relaxed);
       });
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "trigger/intake/porter.h"
@@ -22,6 +23,8 @@ class Reception final : public World {
   void hand_over(Peer client) { newcomers_.insert(client); }
   /// Call it last in each step. `settings` are as in Porter::Errands.
   void end_step(const std::shared_ptr<const RunSettings>& settings);
+  /// Whether a Porter has long left its errands undone while this thread ran. Its clients get no answers.
+  bool is_any_hung() const { return std::ranges::any_of(doors_, &Door::is_hung); }
 
   bool is_open(Peer peer) const override { return guests_.contains(peer) || world_.is_open(peer); }
   void close(Peer peer) override;
@@ -52,11 +55,18 @@ class Reception final : public World {
     Door& operator=(const Door&) = delete;
     ~Door() { branch->stop(); }
 
+    void watch(Duration elapsed);
+    bool is_hung() const;
+
     std::unique_ptr<Branch> branch;
     Porter porter;
     size_t clients = 0;
     Porter::Errands errands;
     std::set<Peer> paused;
+    uint64_t posted = 0;  ///< This and the next two count errands.
+    std::atomic<uint64_t> done = 0;
+    uint64_t seen_done = 0;
+    Duration stood_still{};
   };
   struct Guest {
     Door* door;
@@ -73,6 +83,7 @@ class Reception final : public World {
   std::set<Peer> newcomers_;
   absl::flat_hash_map<Peer, Guest> guests_;  ///< The open connections that are with Porters.
   Instant next_attempt_;                     ///< To get a thread.
+  Instant last_step_;
   std::deque<Door> doors_;
 };
 

@@ -38,6 +38,22 @@ TEST_P(Sharded, ALeaderWithAHungShardIsReplaced) {
   hung->resume();
 }
 
+TEST_P(Sharded, ALeaderWithAHungPorterIsReplaced) {
+  Trial& trial = begin_with_threads();
+  answered(trial.submit(decision()), 3s);
+  const NodeId leader = trial.leader().id;
+  SimWorld& sequencer = trial.cluster.world(trial.leader());
+  SimWorld* hung = nullptr;
+  for (const auto& [world, peer] : sequencer.open_peers()) {
+    hung = peer >= first_accepted_peer && world != &sequencer ? world : hung;
+  }
+  ASSERT_NE(hung, nullptr);
+  hung->pause();
+  EXPECT_EQ(answered(trial.submit(decision()), 2s).complete, true);
+  EXPECT_NE(trial.leader().id, leader);
+  hung->resume();
+}
+
 TEST_P(Sharded, AcceptedWaitsOnlyForTheTriggersOwnShards) {
   Trial& trial = begin_with_threads();
   trial.faults.pause(trial.node(Role::readout, 1).id, 900ms);
