@@ -10,6 +10,7 @@
 #include "config/host_copy.h"
 #include "launch/clean_end.h"
 #include "launch/copy_keeping.h"
+#include "launch/drain_wait.h"
 #include "launch/launch_lock.h"
 #include "launch/own_state.h"
 #include "launch/process.h"
@@ -113,8 +114,8 @@ class Shutdown {
       spdlog::warn("if a run is open it stays open, since no leader has confirmed its end: {}",
                    wind_down_.silence()->message);
     }
-    if (const std::optional<std::string> draining = wind_down_.draining()) {
-      spdlog::warn(*draining);
+    if (draining_) {
+      spdlog::warn(*draining_);
     }
     // A node that was just being started has escaped the freeze.
     if (const Result<> unclaimed = check_claims(); !unclaimed && !options_.force) {
@@ -140,6 +141,7 @@ class Shutdown {
                                : options_.limit;
     for (Instant deadline = now() + limit;;) {
       const Result<bool> is_led = wind_down_.await(deadline);
+      draining_ = wait_for_drain(started_, wind_down_.draining(), options_.force ? now() : deadline);
       Result<> ended = is_led.and_then([&](bool led) { return end_readouts(led); });
       if (ended) {
         return {};
@@ -249,6 +251,7 @@ class Shutdown {
   Config started_;
   Host started_host_;
   WindDown wind_down_;
+  std::optional<std::string> draining_;
   std::vector<Config> memories_;  ///< One for each cluster.dir whose shared memory this host may have used.
 };
 

@@ -141,6 +141,9 @@ void PartnerWatch::note_incarnation(uint64_t incarnation) {
 }
 
 void PartnerWatch::on_close() {
+  if (asked_) {
+    note_failure();
+  }
   if (awake_) {
     gone_ = true;
     owes_since_ = owes_since_.value_or(world_.now());

@@ -31,7 +31,8 @@ class PartnerWatch {
   Duration silence() const;
   /// For how long it has said that it takes no blobs.
   Duration refusal() const;
-  /// For how long it has kept failing to store blobs that it offered to take.
+  /// For how long it has kept failing to store blobs that it offered to take, or leaving questions
+  /// unanswered. A blob that sticks on its way holds up the next question.
   Duration failure() const;
   void note_failure();
   bool takes_blobs() const { return takes_blobs_ && silence() == Duration::zero(); }

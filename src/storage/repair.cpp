@@ -8,6 +8,9 @@ namespace {
 
 /// A partner that is silent or takes nothing for this long is replaced.
 constexpr Duration replace_after = 30s;
+/// That wait is for the copies that it may have. A dump's blobs that it lacks go elsewhere after this
+/// silence.
+constexpr Duration pass_over_after = 2s;
 /// After a start, the time in which partners from before it make themselves known.
 constexpr Duration settling_time = 2s;
 constexpr Duration leader_memory = replace_after / 2;
@@ -33,6 +36,23 @@ std::vector<BlobId> take_unjudged(Pairing& pairing) {
     pairing.unjudged->erase(id);
   }
   return ids;
+}
+
+/// A dump's writer sends no second copy, so the partner lacks the fresh ones too.
+std::vector<BlobId> unsent_of_dumps(const Pairing& pairing) {
+  std::vector<BlobId> ids = pairing.draining.list({}, highest_blob_id, blobs_per_move);
+  for (auto fresh = pairing.fresh.begin(); fresh != pairing.fresh.end() && ids.size() < blobs_per_move;
+       ++fresh) {
+    if (DumpSeries::of(fresh->first)) {
+      ids.push_back(fresh->first);
+    }
+  }
+  return ids;
+}
+
+/// By its name, so that two holders, or one that restarts, mostly pick the node that has it already.
+StorageId choose_for(const BlobId& id, std::span<const StorageId> nodes) {
+  return nodes[(id.writer + id.serial) % nodes.size()];
 }
 
 }  // namespace
@@ -336,7 +356,8 @@ void Repair::find_new_partners() {
     return;
   }
   for (StorageId node; node.value < nodes_.size(); ++node) {
-    if (is_lost(node) || partners_.at(node).silence() > replace_after) {
+    if (is_lost(node) || partners_.at(node).silence() > replace_after ||
+        (partners_.at(node).failure() > replace_after && !partners_.at(node).is_verified())) {
       move_some(node, inventory_.pairing(node).blobs);
     } else if (is_given_up(node)) {
       move_some(node, inventory_.pairing(node).lacking);
@@ -344,6 +365,8 @@ void Repair::find_new_partners() {
       if (drain_.is_stuck(node, world_.now())) {
         move_some(node, inventory_.pairing(node).draining);
       }
+    } else if (partners_.at(node).silence() >= pass_over_after) {
+      drain_elsewhere(node);
     }
   }
   if (could_make_third_copies()) {
@@ -434,9 +457,24 @@ void Repair::move_some(StorageId from, const BlobSet& blobs) {
       part_from_unfit_neighbours(id);
       spread_.consider(id);
     } else {
-      // By its name, so that two holders, or one that restarts, mostly pick the node that has it already.
-      expect_copy(id, candidates[(id.writer + id.serial) % candidates.size()]);
+      expect_copy(id, choose_for(id, candidates));
     }
+  }
+}
+
+/// Only to a node that is as good a partner, and only as fast as that takes them, since this one may return.
+void Repair::drain_elsewhere(StorageId from) {
+  const std::vector<BlobId> ids = unsent_of_dumps(inventory_.pairing(from));
+  std::vector<StorageId> candidates = ids.empty() ? std::vector<StorageId>{} : find_candidates();
+  const auto drawbacks_of = [this](StorageId node) {
+    return std::pair(duties_[node.value] == LogDuty::control, racks_.share(node, inventory_.self()));
+  };
+  std::erase_if(candidates, [&](StorageId node) {
+    return drawbacks_of(node) > drawbacks_of(from) ||
+           inventory_.pairing(node).draining.size() >= blobs_per_move;
+  });
+  for (const BlobId& id : candidates.empty() ? std::span<const BlobId>() : ids) {
+    expect_copy(id, choose_for(id, candidates));
   }
 }
 
@@ -462,7 +500,7 @@ void Repair::move_last_copies(StorageId from, const BlobSet& blobs) {
   next = ids.size() < blobs_per_move ? BlobId{} : ids.back();
   for (const BlobId& id : ids) {
     if (is_last_copy_of_a_page(id) && std::ranges::none_of(inventory_.partners_of(id), takes)) {
-      expect_copy(id, takers[(id.writer + id.serial) % takers.size()]);
+      expect_copy(id, choose_for(id, takers));
     }
   }
 }

@@ -102,6 +102,7 @@ class Repair {
   bool has_room_for_more(StorageId node) const;
   std::vector<StorageId> find_candidates();
   void move_some(StorageId from, const BlobSet& blobs);
+  void drain_elsewhere(StorageId from);
   bool is_last_copy_of_a_page(const BlobId& id);
   void move_last_copies(StorageId from, const BlobSet& blobs);
   bool could_make_third_copies() const;

@@ -4,7 +4,7 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
-from harness.disks import ImageDisk, keep_mounts_private
+from harness.disks import FailingDisk, ImageDisk, keep_mounts_private
 from harness.histories import SMALL, SMALL_DETECTOR, assert_in_doubt, salvage, start_hosts
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now, sleep_until
@@ -62,16 +62,25 @@ def holders(cluster):
     return set(filter(has_some, cluster.names("storage")))
 
 
+def with_failing_disk(cluster, name):
+    """For the node of a dump's first copies. It makes no second ones while its reads hang."""
+    disk = FailingDisk(cluster.root)
+    cluster.kill(name)
+    cluster.start(name, env=disk.env)
+    cluster.wait_until_healthy()
+    return disk
+
+
 def test_a_dump_that_drains_at_down_is_saved_after_an_up_with_fewer_modules(running):
     def detector(modules):
         return Detector(modules, links_per_module=1, channels=1, sample_period_ns=MS, buffer_s=4)
 
     cluster = running(**{**SMALL, "detector": detector(1500)})
+    disk = with_failing_disk(cluster, "storage-0")
     line = dump("supernova", 4)
     client = accepted(cluster, line)
-    # Its second copies go elsewhere only after half a minute.
-    cluster.kill(*eventually(lambda: holders(cluster) - {"storage-0"}, "a second copy"))
-    cluster.down()
+    with disk.fault("reads-hang"):
+        assert "still draining" in cluster.pluck("down").stderr
     client.process.kill()
     cluster.reconfigure(detector=detector(150))
     cluster.up()
@@ -86,12 +95,12 @@ def lose_the_pages_that_saved_a_dump(running):
     hosts["b"].append("readout-0")
     hosts["c"].append("monitor-0")
     cluster = running(hosts=hosts, detector=SMALL_DETECTOR)
+    disk = with_failing_disk(cluster, "storage-1")
     line = dump("supernova", 4)
     client = accepted(cluster, line)
     assert eventually(lambda: holders(cluster) - {"storage-1"}, "a second copy") == {"storage-2"}
-    restart = cluster.kill("storage-2")  # Its second copies go elsewhere only after half a minute.
-    assert "still draining" in cluster.pluck("down", "--host", "a").stderr
-    restart()
+    with disk.fault("reads-hang"):
+        assert "still draining" in cluster.pluck("down", "--host", "a").stderr
     (outcome,) = client.finish()
     assert outcome.result == "saved" and outcome.last["complete"]
     for host in "bc":

@@ -176,6 +176,19 @@ TEST(Repair, ReplacesAPartnerThatStaysSilent) {
   expect_repaired(storage, 3s);
 }
 
+/// A list of a few blobs gets through, and one of many does not.
+TEST(Repair, ReplacesAPartnerThatAnswersOnlySmallQuestions) {
+  for (const size_t packs : {20, 1000}) {
+    SimulatedStorage storage("abcd");
+    put_packs(storage, packs);
+    storage.loop.run_for(5s);
+    storage.network.set_largest_message(storage.config.node(storage.id(3)).host, 500);
+    storage.restart(3, [](SimDisk& disk) { disk.wipe(); });
+    storage.loop.run_for(45s);
+    EXPECT_TRUE(storage.all_on_two_disks(3)) << packs;
+  }
+}
+
 TEST(Repair, ReplacesARetiredPartnerAtOnce) {
   SimulatedStorage storage;
   storage.put_many(200);
