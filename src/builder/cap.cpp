@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
-/// A port that passes a reply on in this time is so fast that bulk work delays nobody by filling the least
-/// cap.
+/// A port that passes a reply on in this time, and one more round trip, is so fast that bulk work delays
+/// nobody by filling the least cap.
 constexpr Duration longest_swift_reply = 1ms;
 
 /// Bulk requests leave most of the cap free, which bounds how much they delay others.
@@ -49,9 +49,10 @@ void Cap::GiveBack::operator()(Cap* cap) const {
 }
 
 void Cap::on_reply(const Reply& reply) {
-  has_network_ = has_network_ || reply.has_crossed_network;
-  swift_bytes_ = reply.took < longest_swift_reply ? std::min(swift_bytes_ + reply.bytes / 8, least)
-                                                  : swift_bytes_ - std::min(swift_bytes_, reply.bytes);
+  has_network_ = has_network_ || reply.round_trip;
+  const bool is_swift = reply.took < longest_swift_reply + 2 * reply.round_trip.value_or(0ns);
+  swift_bytes_ = is_swift ? std::min(swift_bytes_ + reply.bytes / 8, least)
+                          : swift_bytes_ - std::min(swift_bytes_, reply.bytes);
   if (lent_ + reply.bytes >= bulk_part_of(window_)) {
     const uint64_t step = std::min(reply.bytes, least) / 8;
     window_ = std::clamp(reply.took < longest_prompt_reply ? window_ + step : window_ - step, least, most);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "format/builder_messages.h"
 
@@ -35,7 +36,7 @@ class Cap {
   struct Reply {
     uint64_t bytes = 0;
     Duration took{};
-    bool has_crossed_network = false;
+    std::optional<Duration> round_trip;  ///< The least of its connection, if that crosses a network.
   };
   void on_reply(const Reply& reply);
 

@@ -200,8 +200,9 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
 
 void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
+  const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout));
   cap_.on_reply({request.bytes, world_.now() - pending.sent,
-                 world_.counters(readouts_.peer(request.readout)).has_value()});
+                 counters ? std::optional(counters->least_round_trip) : std::nullopt});
 }
 
 void Fetcher::deliver(Pending& pending, Fetched reply, const Bytes& payload) {

@@ -87,7 +87,7 @@ class Path {
     }
     longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
     for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
-      cap.on_reply({request_bytes, now_ - queue_.front().asked, true});
+      cap.on_reply({request_bytes, now_ - queue_.front().asked, round_trip_});
       ++replies;
     }
   }
@@ -211,11 +211,11 @@ TEST(Cap, GrowsWithoutANetworkUntilOneIsUsedToo) {
   Cap cap(0);
   for (int reply = 0; reply < 2000; ++reply) {
     const std::vector<Cap::Loan> loans = take_all(cap, bulk_class);
-    cap.on_reply({request_bytes, 2ms, false});
+    cap.on_reply({request_bytes, 2ms});
   }
   EXPECT_EQ(cap.bytes(), Cap::most);
-  cap.on_reply({request_bytes, 2ms, true});
-  cap.on_reply({request_bytes, 2ms, false});
+  cap.on_reply({request_bytes, 2ms, 50us});
+  cap.on_reply({request_bytes, 2ms});
   EXPECT_EQ(cap.bytes(), Cap::least);
 }
 
