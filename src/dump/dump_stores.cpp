@@ -17,7 +17,15 @@ DumpStores::DumpStores(World& world, const Config& config, uint32_t readout)
       readout_(readout),
       domains_(failure_domains(config, orders_)),
       questions_(world, config, 0, question_patience),
-      writes_(world, config, 1, std::clamp<Duration>(config.buffer / 4, 500ms, 2s)) {}
+      writes_(world, config, 1, std::clamp<Duration>(config.buffer / 4, 500ms, 2s)),
+      detours_(world, config, 2, question_patience) {}
+
+StorageCalls& DumpStores::line_of(Peer peer) {
+  if (detours_.owns(peer)) {
+    return detours_;
+  }
+  return writes_.owns(peer) ? writes_ : questions_;
+}
 
 void DumpStores::set_retired(const std::vector<StorageId>& retired) {
   if (retired != orders_.retired) {
@@ -106,7 +114,7 @@ Instant DumpStores::step() {
     send(*node, std::move(waiting_.front()));
   }
   // Whatever still waits has failed on some line, which is reviewed often enough.
-  return std::min(questions_.step(), writes_.step());
+  return std::min({questions_.step(), writes_.step(), detours_.step()});
 }
 
 }  // namespace pluck

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "blob/dump_places.h"
-#include "dump/storage_calls.h"
+#include "blob/storage_calls.h"
 #include "format/share_messages.h"
 
 namespace pluck {
@@ -43,8 +43,10 @@ class DumpStores {
 
   /// For all but puts, behind which they would wait.
   StorageCalls& questions() { return questions_; }
+  /// For questions that are passed on to a node which may be frozen.
+  StorageCalls& detours() { return detours_; }
 
-  bool owns(Peer peer) const { return questions_.owns(peer) || writes_.owns(peer); }
+  bool owns(Peer peer) const { return questions_.owns(peer) || writes_.owns(peer) || detours_.owns(peer); }
   bool on_message(Peer peer, const Message& message) { return line_of(peer).on_message(peer, message); }
   void on_close(Peer peer) { line_of(peer).on_close(peer); }
   Instant step();
@@ -60,7 +62,7 @@ class DumpStores {
     bool is_on_trial = false;  ///< It has one blob. No other is to wait for it, since it may fail again.
   };
 
-  StorageCalls& line_of(Peer peer) { return writes_.owns(peer) ? writes_ : questions_; }
+  StorageCalls& line_of(Peer peer);
   bool is_fit(StorageId node) const;
   std::optional<StorageId> choose(const Blob& blob);
   std::optional<StorageId> third_node(const BlobRef& blob) const;
@@ -75,6 +77,7 @@ class DumpStores {
   std::vector<DumpPlace> places_;  ///< Empty until they are needed.
   StorageCalls questions_;
   StorageCalls writes_;
+  StorageCalls detours_;
   std::deque<Put> waiting_;
   std::map<StorageId, Failure> failures_;
   Instant failing_since_ = never;

@@ -38,16 +38,59 @@ Instant ShareCensus::step(Duration interval) {
 }
 
 void ShareCensus::ask(StorageId node, Witness& witness) {
+  if (!witness.is_reached) {
+    ask_by_detour(node, witness);
+  }
   if (std::exchange(witness.is_asked, true)) {
     return;
   }
   const auto on_answer = [&witness, at = world_.now()](const std::optional<ShareHeld>& held, const Bytes&) {
     witness.is_asked = false;
-    witness.tried_at = at;
-    witness.is_regular = witness.is_regular || (held && !held->blobs.empty());
-    witness.before = std::exchange(witness.last, held ? std::optional(Answer{at, *held}) : std::nullopt);
+    witness.is_reached = held.has_value();
+    witness.is_reached_by_detour = witness.is_reached_by_detour && !held;
+    if (!witness.is_reached_by_detour) {
+      note(witness, at, held);
+    }
   };
   stores_.questions().call<ShareHeld>(node, AskShare{0, series_, readout_}, {}, lifetime_.guard(on_answer));
+}
+
+void ShareCensus::ask_by_detour(StorageId node, Witness& witness) {
+  if (witness.is_asked_by_detour) {
+    return;
+  }
+  std::vector<StorageId> reached;
+  for (const auto& [other, each] : nodes_) {
+    if (each.is_reached && each.last) {
+      reached.push_back(other);
+    }
+  }
+  const auto on_answer = [&witness, at = world_.now()](const std::optional<ShareHeldVia>& via, const Bytes&) {
+    witness.is_asked_by_detour = false;
+    if (!witness.is_reached) {
+      witness.is_reached_by_detour = via && via->held;
+      witness.failed_detours += witness.is_reached_by_detour ? 0 : 1;
+      note(witness, at, via ? via->held : std::nullopt);
+    }
+  };
+  if (reached.empty()) {
+    on_answer(std::nullopt, {});
+    return;
+  }
+  witness.is_asked_by_detour = true;
+  stores_.detours().call<ShareHeldVia>(reached[witness.failed_detours % reached.size()],
+                                       AskShareVia{0, node, series_, readout_}, {},
+                                       lifetime_.guard(on_answer), share_relay_version);
+}
+
+/// The two ways may overtake each other, and answers to one round count once.
+void ShareCensus::note(Witness& witness, Instant asked_at, const std::optional<ShareHeld>& held) {
+  if (witness.last && asked_at <= witness.last->asked_at) {
+    return;
+  }
+  witness.tried_at = std::max(witness.tried_at, asked_at);
+  witness.is_regular = witness.is_regular || (held && !held->blobs.empty());
+  witness.before = std::exchange(witness.last, held ? std::optional(Answer{asked_at, *held}) : std::nullopt);
 }
 
 RangeSet<BlobId> ShareCensus::with_two_copies() const {

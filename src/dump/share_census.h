@@ -8,7 +8,8 @@ namespace pluck {
 /// Which storage nodes have which of one share's blobs, by their own recent word.
 ///
 /// It asks the nodes of the share's DumpPlace, those that are named to it, and those that have shown any
-/// blob. The others are asked only when widen() says so.
+/// blob. The others are asked only when widen() says so. One that gives no answer is also asked through the
+/// others in turn, so one broken path holds no dump up.
 class ShareCensus {
  public:
   ShareCensus(World& world, DumpStores& stores, DumpSeries series, uint32_t readout);
@@ -42,12 +43,18 @@ class ShareCensus {
   struct Witness {
     bool is_regular = false;
     bool is_asked = false;
+    bool is_reached = true;  ///< By the last direct question.
+    bool is_asked_by_detour = false;
+    bool is_reached_by_detour = false;
+    uint32_t failed_detours = 0;
     Instant tried_at{};          ///< When the last question that has ended was asked.
     std::optional<Answer> last;  ///< Nothing after a question that failed.
     std::optional<Answer> before;
   };
 
   void ask(StorageId node, Witness& witness);
+  void ask_by_detour(StorageId node, Witness& witness);
+  static void note(Witness& witness, Instant asked_at, const std::optional<ShareHeld>& held);
 
   World& world_;
   DumpStores& stores_;

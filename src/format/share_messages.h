@@ -25,6 +25,23 @@ struct ShareHeld {
   bool counts = false;     ///< Whether a copy on this node is one of the two.
 };
 
+inline constexpr FormatVersion share_relay_version = 5;
+
+/// Has a storage node put the question to another, which the writer does not reach.
+struct AskShareVia {
+  static constexpr MessageKind kind = 185;
+  uint64_t request = 0;
+  StorageId node;
+  DumpSeries series;
+  uint32_t readout = 0;
+};
+
+struct ShareHeldVia {
+  static constexpr MessageKind kind = 186;
+  uint64_t request = 0;
+  std::optional<ShareHeld> held;  ///< Nothing if this node does not reach it either.
+};
+
 /// For a blob of which only the name is known. The node checks it, and answers with BlobFound.
 struct GetWholeBlob {
   static constexpr MessageKind kind = 182;

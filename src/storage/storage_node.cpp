@@ -15,6 +15,7 @@
 #include "storage/repair.h"
 #include "storage/restitution.h"
 #include "storage/segment_writer.h"
+#include "storage/share_relay.h"
 #include "storage/shared_disk.h"
 #include "storage/space_watch.h"
 #include "storage/speed_probe.h"
@@ -77,6 +78,8 @@ class StorageNode final : public Machine {
     blank_guard_.on_close(peer);
     if (Restitution::owns(peer)) {
       restitution_.on_close(peer);
+    } else if (relay_.calls().owns(peer)) {
+      relay_.calls().on_close(peer);
     } else if (peer < first_accepted_peer && !blank_guard_.owns(peer)) {
       repair_.value().on_close(peer);
     }
@@ -88,6 +91,9 @@ class StorageNode final : public Machine {
     }
     if (Restitution::owns(peer)) {
       return restitution_.on_message(peer, message);
+    }
+    if (relay_.calls().owns(peer)) {
+      return relay_.calls().on_message(peer, message);
     }
     if (peer < first_accepted_peer) {
       return repair_.value().on_message(peer, message);
@@ -106,7 +112,7 @@ class StorageNode final : public Machine {
       }
     };
     return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport,
-                    AskShare, GetWholeBlob, AskDiskSpeed>(message, handle) &&
+                    AskShare, AskShareVia, GetWholeBlob, AskDiskSpeed>(message, handle) &&
            sensible;
   }
 
@@ -119,9 +125,10 @@ class StorageNode final : public Machine {
         [this](uint64_t bytes) { return takes(BlobKind::page, 0) && space_.has_room_for_last_copy(bytes); });
     locator_.step();
     bookmark_.on_stamped(orders_.stamped());
-    const Instant next = std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()),
-                                   space_.step(), bookmark_.step(), read_health_.step(), next_release_,
-                                   blank_guard_.step(is_blank()), report_allocation(), restitution_.step()});
+    const Instant next =
+        std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
+                  bookmark_.step(), read_health_.step(), next_release_, blank_guard_.step(is_blank()),
+                  report_allocation(), restitution_.step(), relay_.calls().step()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -408,6 +415,8 @@ class StorageNode final : public Machine {
     world_.send(peer, held);
   }
 
+  void answer(Peer peer, const AskShareVia& ask) { relay_.pass_on(peer, ask); }
+
   void answer(Peer peer, const GetWholeBlob& get) {
     if (!can_read_for(peer)) {
       world_.send(peer, BlobFound{get.request, StorageOutcome::later});
@@ -647,6 +656,7 @@ class StorageNode final : public Machine {
   ReadHealth read_health_;
   SpaceWatch space_;
   SpeedProbe probe_;
+  ShareRelay relay_{world_, config_};
   SharedDisk sharing_;
   Instant gets_packs_until_{};
   Instant next_sharing_review_{};

@@ -66,11 +66,9 @@ def drop_large_packets_to(cluster, host):
 def expect_a_dump_saved(cluster):
     client = cluster.client([decision("burst", after=500 * MS, dump=True)])
     client.wait_for("accepted")
-    with known_bug():
-        eventually(lambda: client.heard("saved"), "the dump", cluster.allow(REPAIR_S))
+    eventually(lambda: client.heard("saved"), "the dump", cluster.allow(REPAIR_S))
 
 
-@open_bug(962, "repair never gives up a partner that drops large packets")
 def test_a_dump_is_saved_past_a_partner_that_drops_large_packets(running):
     cluster = on_four_hosts(running)
     save(cluster, "before", 1)
@@ -79,7 +77,6 @@ def test_a_dump_is_saved_past_a_partner_that_drops_large_packets(running):
     expect_a_dump_saved(cluster)
 
 
-@open_bug(975, "no dump is saved while one path between two data hosts is broken")
 def test_a_dump_is_saved_while_two_data_hosts_cannot_reach_each_other(running):
     cluster = running(isolated=True, detector=Detector(modules=4), hosts=striped_hosts(4))
     save(cluster, "before", 1)

@@ -123,12 +123,13 @@ std::set<std::string> schemas(FormatVersion version) {
       AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd, Probe, Fitness, AskHandover,
       HandoverState, Echo, AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
       Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
-      AskSurvey, Surveyed, FindPage, PageFound, AskShare, ShareHeld, GetWholeBlob, AskDiskSpeed, DiskSpeed,
-      Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
-      CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage,
-      AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour, AskStages, StageTimes,
-      OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts, NetworkCounts, AskSetup,
-      pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia, BatchPace>(version);
+      AskSurvey, Surveyed, FindPage, PageFound, AskShare, ShareHeld, AskShareVia, ShareHeldVia, GetWholeBlob,
+      AskDiskSpeed, DiskSpeed, Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit,
+      Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout,
+      TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
+      AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
+      NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
+      BatchPace>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

@@ -1,4 +1,4 @@
-#include "dump/storage_calls.h"
+#include "blob/storage_calls.h"
 
 namespace pluck {
 namespace {
