@@ -141,7 +141,10 @@ class Shutdown {
                                : options_.limit;
     for (Instant deadline = now() + limit;;) {
       const Result<bool> is_led = wind_down_.await(deadline);
-      draining_ = wait_for_drain(started_, wind_down_.draining(), options_.force ? now() : deadline);
+      if (const Instant began = now(); !draining_) {
+        draining_ = wait_for_drain(started_, wind_down_.draining(), options_.force ? began : deadline);
+        deadline += now() - began;
+      }
       Result<> ended = is_led.and_then([&](bool led) { return end_readouts(led); });
       if (ended) {
         return {};

@@ -8,7 +8,7 @@ from harness.ahead import accept_ahead
 from harness.awaited import awaited_alarm
 from harness.blobs import packs
 from harness.client import window
-from harness.known_bugs import TRIES, known_bug, open_bug
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, sleep_until
 
 LONG_HOLD = {"detector.hold_s": 40}
@@ -50,23 +50,18 @@ def test_a_link_process_may_pause_for_less_than_the_buffer(running):
     assert not gaps_in(cluster, client)
 
 
-@open_bug(920, "a dump's second copy waits for one dead partner")
 def test_a_dump_whose_partner_died_outlasts_the_loss_of_one_disk_after_down(running):
-    for _ in range(TRIES):
-        cluster = running(detector=thin(4), readouts=1)
-        client, begin = accept_dump(cluster, 5)
-        copied = eventually(lambda: [h for p in packs(cluster, 1) if len(h := p.holders()) >= 2], "a copy")
-        cluster.kill(max(copied[0]))  # The first copies are on storage-0.
-        cluster.stop_run()
-        cluster.down()
-        client.process.kill()
-        cluster.wipe("storage-0")
-        cluster.up()
-        retry = window(
-            client.heard("accepted")[0]["key"], begin, begin + 5 * SECOND, modules="all", dump=True
-        )
-        with known_bug():
-            assert not gaps_in(cluster, cluster.client([retry]))
+    cluster = running(detector=thin(4), readouts=1)
+    client, begin = accept_dump(cluster, 5)
+    copied = eventually(lambda: [h for p in packs(cluster, 1) if len(h := p.holders()) >= 2], "a copy")
+    cluster.kill(max(copied[0]))  # The first copies are on storage-0.
+    cluster.stop_run()
+    cluster.down()
+    client.process.kill()
+    cluster.wipe("storage-0")
+    cluster.up()
+    retry = window(client.heard("accepted")[0]["key"], begin, begin + 5 * SECOND, modules="all", dump=True)
+    assert not gaps_in(cluster, cluster.client([retry]))
 
 
 @open_bug(927, "a dump keeps the exclusions of its acceptance")
