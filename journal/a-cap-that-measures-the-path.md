@@ -1,5 +1,7 @@
 # A cap that measures the path
 
+This cap has since been replaced by the fixed one, since it was no guarantee ([121](bugs/121-cap-overflows-shallow-queues.md)).
+
 ## The problem
 
 On a path of 0.25 ms or more, a builder's cap grew until a shallow queue overflowed ([121](bugs/121-cap-overflows-shallow-queues.md)). The default should fit such a queue.

@@ -1,6 +1,6 @@
 # On long paths a builder's cap overflows a shallow queue
 
-Status: open
+Status: fixed
 
 **Found by** a model that checked the promises, in the cap's model. A model that fixed bugs in storage ran it on real processes.
 
@@ -25,6 +25,13 @@ But one round still dropped 0.026%, and side by side with the old program its p9
 **Tried since, in the model: a ramp after each lull.** Only 32, 64 or 128 KiB could be asked for beyond what was flowing, and each reply added from an eighth to all of its size to that. The twelve variants lost 8 to 40 replies
 in the bursts of the last test below, against 111. The best was 128 KiB and an eighth, which passed all other tests of the cap. None lost nothing. It was not kept, since every burst on every real path would start slowly, and that was not measured.
 
-**Test.** `Cap.FillsALongPathWithoutOverflowingAShallowQueue`, `Cap.BurstsOnALongPathOverflowNothing` and `Cap.GrowsAsFarAsALastingLoadNeeds`. `Cap.IsExpectedToFailToLoseNothingInBurstsOnAFastLongPath` pins what is left.
+**Tried next, in the model: pacing.** Requests were spread over the time of a reply, after a lull or always, in 24 variants. Those that kept the throughput lost 9 to 28 replies in those bursts, and 23 to 57 with uneven replies at a full port.
+Those that lost none in the bursts pulled at most 83 of 300 MB/s on a long path with a deep queue.
 
-**Cost.** On a long path with a deep queue a builder pulls 1 to 2% less, and a burst after a quiet time takes longer.
+**Fix.** A receiver cannot know which sources will answer together, so only a bound that fits the queue prevents an overflow. The default cap is now 128 KiB on every network, and the code that measured the path is gone.
+Large triggers may use all of it while their replies take little more than two round trips.
+
+**Test.** `Cap.LosesNothingInBurstsOnAFastLongPath` at its first limits, and `Cap.UnevenRepliesOnALongPathOverflowNothing`, which had allowed one loss in a thousand. The tests that the default fills a long path are gone with that rule. No real long path was measured again.
+
+**Cost.** A builder that fetches from other hosts gets 128 KiB in each time of a reply: in the model 42 MB/s at 3 ms, and 26 at 5 ms, where it got up to 299. Such a cap [once refused 18 to 68%](../slow-hosts-and-hot-regions.md#machines-of-their-own) at 20 kHz.
+Those clusters need a builder on each readout host, as the profiles have, or a `credit_bytes` that suits their switch. Small triggers' parts that a builder takes over from a dead one stay outside the cap.

@@ -1,6 +1,6 @@
 # A leader whose porter is halted keeps the lead
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code. With that one thread halted for 6 s, triggers waited for all of it. Nothing accepted was lost.
 
@@ -16,4 +16,9 @@ Its own scenario passed on four seeds. But in one run of the other tests, four f
 
 The echoes draw random numbers, so every seed takes another course. The last three may thus be faults that exist without the patch too.
 
-**Test.** `test_a_leader_whose_porter_is_halted_is_replaced` is expected to fail. On a busy machine the lead may move for another reason, so it passes only if three leaders in a row are replaced.
+**Fix.** The leader does not fall silent, but hands over as on an operator's word, and goes on if no standby is ready. It needs no echoes: a porter counts the errands that it has done, among which are the heartbeats to its clients.
+It is hung once that count has stood still for 0.5 s in which the sequencer ran, so a pause of the whole process does not count. Such a porter gets no new clients, and its node takes no offer of the lead.
+
+**Test.** `test_a_leader_whose_porter_is_halted_is_replaced`, for three leaders in a row, and `Sharded.ALeaderWithAHungPorterIsReplaced`.
+
+**Cost.** One atomic addition for each errand, and one reading of the clock in each step.

@@ -1,6 +1,6 @@
 # No dump is saved while one path between two data hosts is broken
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, recording clients' requests under faults.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Likely cause.** The readout node counts copies over its own connections (`ShareCensus::with_two_copies`). The last manifest's twin goes to a third node, whose partner it cannot reach. Those two reach each other, so repair never moves that copy.
 
-**Fix.** Not tried yet.
+**Fix.** The readout node also asks through the storage nodes that it reaches (`AskShareVia`). The answer is still the holder's own, and as fresh.
+Moving the copy was rejected, since the old partner would show it again and be taken back. So was a holder's word for its partner, which may be seconds old.
 
-**Test.** `test_a_dump_is_saved_while_two_data_hosts_cannot_reach_each_other` in `test_sound_nodes_are_enough.py` is expected to fail.
+**Test.** `test_a_dump_is_saved_while_two_data_hosts_cannot_reach_each_other`, and `Scenario.ADumpIsSavedAlthoughItsWriterDoesNotReachThePartner`.
+
+**Cost.** Two new messages, which are sent only while a storage node gives no answer.
