@@ -3,7 +3,7 @@
 namespace pluck {
 
 LocalRings::LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<const void> owner)
-    : owner_(std::move(owner)), geometry_(layout.geometry), links_(layout.links) {
+    : owner_(std::move(owner)), geometry_(layout.geometry), links_(layout.links), spent_(layout, memory) {
   for (size_t index = 0; index < links_.size(); ++index) {
     rings_.emplace_back(layout, memory, index);
   }
@@ -41,9 +41,6 @@ std::span<const Ring> LocalRings::rings_of(const Piece& piece) const {
 
 bool LocalRings::copy(const Piece& piece, std::byte* out) const {
   for (const Ring& ring : rings_of(piece)) {
-    if (!ring.is_open()) {
-      return false;
-    }
     for (SampleRange rest : piece.ranges) {
       while (!rest.empty()) {
         const SampleRange part = first_frame_part(rest);
@@ -55,7 +52,9 @@ bool LocalRings::copy(const Piece& piece, std::byte* out) const {
       }
     }
   }
-  return true;
+  return piece.ranges.empty() ||
+         spent_.are_clear_of({std::ranges::min(piece.ranges, {}, &SampleRange::begin).begin,
+                              std::ranges::max(piece.ranges, {}, &SampleRange::end).end});
 }
 
 }  // namespace pluck

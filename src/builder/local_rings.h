@@ -6,6 +6,7 @@
 #include "format/piece_store.h"
 #include "format/readout_messages.h"
 #include "ring/ring.h"
+#include "ring/spent_times.h"
 
 namespace pluck {
 
@@ -30,6 +31,7 @@ class LocalRings {
   std::shared_ptr<const void> owner_;
   Geometry geometry_;
   std::vector<LinkId> links_;
+  SpentTimes spent_;
   std::vector<Ring> rings_;
 };
 

@@ -41,6 +41,8 @@ class Truster final : public Machine {
       const auto found = std::ranges::find(troubles.links, link_, &LinkProgress::link);
       is_flowing_ = found == troubles.links.end() || note(*found);
       if (is_flowing_) {
+        // It may have gone on to a time that needs nobody's word.
+        lead_ = std::ranges::count(troubles.not_as_trusted, link_) == 0 ? lead_ : std::nullopt;
         world_.stop();
       }
     });
@@ -65,7 +67,7 @@ class Truster final : public Machine {
     const std::optional<LinkProgress> before = std::exchange(last_, progress);
     if (progress.is_trustable && !lead_) {
       lead_ = progress.offset;
-      world_.send(peer_of(node_), TrustLink{link_});
+      world_.send(peer_of(node_), TrustLink{.link = link_, .count_offset = progress.count_offset});
       // A link that is behind must first pass the timestamps that it has used.
       deadline_ = world_.now() + patience + 2 * config_.link_wait + std::max(-progress.offset, 0ns);
     }

@@ -33,7 +33,7 @@ DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
       writer_(std::in_place, tools, census_, clock_, name_, ManifestChain{}, known.synced.value_or(0)),
       copied_at_(began_) {
   if (known.synced != 0U) {
-    search_ = {SamplesByLink(known.unwritten), SamplesByLink(known.written)};
+    search_ = {SamplesByLink(known.unwritten), SamplesByLink(known.written), !known.synced};
   } else {
     synced_ = 0;
   }
@@ -173,6 +173,7 @@ void DumpShare::search() {
       read(id, [this](const Head& head) {
         if (search_ && writer_->join(head)) {
           search_->joined.insert(head.blob.id);
+          note_spent(head.manifest);
         }
       });
       return;
@@ -186,6 +187,19 @@ void DumpShare::search() {
     search_.reset();
     follow_writer();
   }
+}
+
+/// Earlier rings may have written while no leader heard of it.
+void DumpShare::note_spent(const DumpManifest& found) {
+  if (!terms_.has_rings || !search_->is_first) {
+    return;
+  }
+  SampleSet times;
+  for (const LinkStretch& stretch :
+       (SamplesByLink(found.covered) - search_->written - search_->unwritten).stretches()) {
+    times.add(stretch.range);
+  }
+  tools_.source.add_from_earlier_rings(times);
 }
 
 void DumpShare::watch_copies() {
@@ -271,6 +285,31 @@ void DumpShare::walk() {
   }
 }
 
+/// A window with times that both these rings and earlier ones have had is not complete (R2).
+std::optional<ShareContents> DumpShare::marked_contents() const {
+  if (!contents_ || !terms_.has_rings) {
+    return contents_;
+  }
+  const std::optional<SampleSet> spent = tools_.source.spent_by_earlier_rings();
+  if (!spent) {
+    return std::nullopt;
+  }
+  SamplesByLink twice;
+  for (const auto& [link, wanted] : terms_.wanted.sets()) {
+    for (const SampleSet used = tools_.source.ring_of(link).course().used;
+         const SampleRange stretch : used.ranges) {
+      const SampleSet near{
+          {{std::max(stretch.begin, tools_.source.ring_of(link).started()) - 1, stretch.end + 1}}};
+      for (const SampleSet both = near & *spent & wanted; const SampleRange range : both.ranges) {
+        twice.add(link, range);
+      }
+    }
+  }
+  ShareContents contents = *contents_;
+  mark_windows(contents, twice, terms_.windows.empty() ? terms_.wanted.stretches() : terms_.windows);
+  return contents;
+}
+
 ShareReport DumpShare::report() const {
   const uint64_t left = (to_write() - writer_->chain().covered()).samples() + awaited().samples();
   ShareReport report{.share = name_, .is_written = left == 0};
@@ -288,7 +327,7 @@ ShareReport DumpShare::report() const {
       report.trouble = fmt::format("storage-{} may have some of it, and does not answer", *node);
     }
   } else if (single == 0) {
-    report.contents = contents_;
+    report.contents = marked_contents();
   } else if (now - copied_at_ > trouble_after) {
     report.trouble = "its second copy makes no progress, so a storage node is down or full";
   }

@@ -57,6 +57,7 @@ class DumpShare {
   struct Search {
     SamplesByLink unwritten;
     SamplesByLink written;
+    bool is_first = false;  ///< None has ended on this memory, so there may be manifests from earlier rings.
     std::map<LinkId, SampleIndex> oldest;  ///< In each buffer, when the terms last changed.
     std::set<BlobId> joined;
   };
@@ -71,6 +72,8 @@ class DumpShare {
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
+  void note_spent(const DumpManifest& found);
+  std::optional<ShareContents> marked_contents() const;
   void walk();
   void read(const BlobId& id, const std::function<void(Head)>& done);
 

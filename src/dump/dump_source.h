@@ -26,6 +26,9 @@ class DumpSource {
   virtual std::optional<Gap> leading_gap(LinkId link, SampleRange range) = 0;
   /// As in Kept.
   virtual SampleSet repeated() const = 0;
+  /// The times under which the node's earlier rings may have given samples. Nothing until a leader has told.
+  virtual std::optional<SampleSet> spent_by_earlier_rings() const = 0;
+  virtual void add_from_earlier_rings(const SampleSet& times) = 0;
   /// Has these kept in place of those before, in whatever room the leader's claims leave in the hold areas.
   virtual void claim(std::map<ModuleId, SampleSet> samples) = 0;
 };

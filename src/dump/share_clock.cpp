@@ -49,9 +49,6 @@ SampleIndex ShareClock::passed_for(Duration wait) const {
 ShareClock::Settlement ShareClock::settlement(LinkId link) const {
   const Config& config = tools_.config;
   const Ring ring = tools_.source.ring_of(link);
-  if (!ring.is_open()) {
-    return {};
-  }
   const SampleIndex answerable = tools_.source.answerable(link);
   SampleIndex overdue = std::clamp(answerable, passed_for(config.link_wait + config.longest_lag()),
                                    passed_for(config.link_wait));

@@ -6,6 +6,10 @@ namespace {
 /// They fill 10 MB at most, and are half as many again as the leader asks of one share.
 constexpr size_t most_reported_gaps = 3U << 17;
 
+bool is_in(const LinkStretch& window, const Gap& gap) {
+  return gap.range.overlaps(window.range) && window.links.contains(gap.link);
+}
+
 }  // namespace
 
 void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const SamplesByLink& wanted) {
@@ -27,9 +31,7 @@ void shorten_gaps(ShareContents& contents, size_t most, std::span<const LinkStre
   }
   auto end = gaps.begin() + static_cast<ptrdiff_t>(most);
   for (const LinkStretch& window : windows) {
-    const auto first = std::ranges::find_if(gaps, [&](const Gap& gap) {
-      return gap.range.overlaps(window.range) && window.links.contains(gap.link);
-    });
+    const auto first = std::ranges::find_if(gaps, [&](const Gap& gap) { return is_in(window, gap); });
     if (first >= end && first != gaps.end()) {
       std::iter_swap(first, end++);
     }
@@ -37,6 +39,22 @@ void shorten_gaps(ShareContents& contents, size_t most, std::span<const LinkStre
   contents.has_more_gaps = contents.has_more_gaps || end != gaps.end();
   gaps.erase(end, gaps.end());
   merge_gaps(gaps);
+}
+
+void mark_windows(ShareContents& contents, const SamplesByLink& samples,
+                  std::span<const LinkStretch> windows) {
+  for (const auto& [link, times] : samples.sets()) {
+    for (const LinkStretch& window : windows) {
+      const auto found =
+          std::ranges::find_if(times.ranges, [&](SampleRange range) { return is_in(window, {link, range}); });
+      if (found != times.ranges.end() &&
+          std::ranges::none_of(contents.gaps, [&](const Gap& gap) { return is_in(window, gap); })) {
+        const SampleIndex first = (*found & window.range).begin;
+        contents.gaps.push_back({link, {first, first + 1}, GapReason::link_gap});
+        merge_gaps(contents.gaps);
+      }
+    }
+  }
 }
 
 void fit_in_one_message(std::vector<ShareReport>& reports) {

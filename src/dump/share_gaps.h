@@ -10,6 +10,9 @@ namespace pluck {
 void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const SamplesByLink& wanted);
 /// Leaves `most` gaps, and beyond those one for each of `windows` that would otherwise seem to have none.
 void shorten_gaps(ShareContents& contents, size_t most, std::span<const LinkStretch> windows);
+/// Each window that has any of these samples, and no gap, gets the first of them as one.
+void mark_windows(ShareContents& contents, const SamplesByLink& samples,
+                  std::span<const LinkStretch> windows);
 /// Holds back the contents whose gaps would not fit. Every node prefers the same volumes, so one of them gets
 /// its records, and makes room for the next.
 void fit_in_one_message(std::vector<ShareReport>& reports);

@@ -68,6 +68,9 @@ struct LinkProgress {
   Since<4> version_4;
   Doubt doubt = Doubt::none;  ///< While it writes nothing.
   bool is_trustable = false;  ///< Whether TrustLink would end that.
+
+  Since<5> version_5;
+  int64_t count_offset = 0;  ///< If so, the timestamp less the count of the samples that have `offset`.
 };
 
 struct AskLinkTroubles {
@@ -78,6 +81,10 @@ struct AskLinkTroubles {
 struct TrustLink {
   static constexpr MessageKind kind = 28;
   LinkId link;
+
+  Since<5> version_5;
+  /// As in LinkProgress. No other is believed. Nothing stands for that of the last dropped samples.
+  std::optional<int64_t> count_offset;
 };
 
 struct LinkTroubles {
@@ -85,6 +92,9 @@ struct LinkTroubles {
   std::vector<LinkProgress> links;  ///< Ascending.
   /// How far the links' time is ahead of the host's clock, if that was set back under them.
   Duration host_lag{};
+
+  Since<5> version_5;
+  std::vector<LinkId> not_as_trusted;  ///< Their believed offset is not the one of their last TrustLink.
 };
 
 /// Such as "37.0 s ahead of" or "0.25 s behind".

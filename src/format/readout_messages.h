@@ -73,7 +73,23 @@ struct KeepRank {
 
 inline constexpr size_t max_recorded_ranges = 4;
 
-/// The times of which the cluster may have complete records.
+/// Closes the earliest holes until the times fit a Keep. A late one may be the present, after a leap ahead.
+template <class Time>
+void fit_recorded(RangeSet<Time>& times) {
+  if (times.ranges.size() > max_recorded_ranges) {
+    times.add({times.ranges.front().begin, times.ranges[times.ranges.size() - max_recorded_ranges].end});
+  }
+}
+
+/// Changes whenever a node's timestamps may come to name other samples than before.
+struct Pass {
+  std::optional<Duration> rings;  ///< The beginning of Kept::served.
+  uint64_t reuses = 0;
+
+  friend bool operator==(const Pass&, const Pass&) = default;
+};
+
+/// The times of which records may have, or yet get, the samples of a node.
 struct Recorded {
   RangeSet<DetectorTime> times;
   /// Then they are older than any rings that have not had a Keep.
@@ -102,6 +118,11 @@ struct Keep {
   std::optional<KeepRank> overrules;
   Duration lead{};  ///< Of the node's clock over detector time. Zero if they agree.
   Recorded recorded;
+
+  Since<5> version_5;
+  /// The last that the leader knows of, which has no rings before the node's first answer. A leader of an
+  /// earlier version is taken to know what it has been sent.
+  std::optional<Pass> heard;
 };
 
 /// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.
@@ -130,15 +151,18 @@ struct Kept {
   std::vector<LinkProgress> links;  ///< Ascending, and usually none.
 
   Since<3> version_3;
-  /// Changes shortly before the node's links may use timestamps a second time, after a step of its clock.
+  /// Rises with each addition to `repeated`.
   uint64_t reuses = 0;
   /// The node has ignored the Keep, and only `epoch` and `serial` mean anything besides.
   std::optional<KeepRank> outranked_by;
-  /// The timestamps that its links may have used a second time, ascending. They are told along with `reuses`.
+  /// The timestamps that its links may have used a second time, ascending.
   std::vector<SampleRange> repeated;
   Uptime uptime;  ///< When `clock` was read.
   /// From when its rings were first served until then, by its host's steady clock.
   std::optional<Range<Duration>> served;
+
+  Since<5> version_5;
+  bool has_shut_rings = false;  ///< They give no samples until Keep::heard names them.
 };
 
 }  // namespace pluck

@@ -21,6 +21,8 @@ class SimulatedLinks {
   /// on from the present after a longer one or a jump of the clock. Each start and each step of the host's
   /// clock begins a new boot.
   void write_until(HostTime now);
+  /// For the samples that are written from now on, so that a test can tell them from earlier ones.
+  void set_seed(uint32_t seed) { recipe_.seed = seed; }
 
  private:
   struct Link {

@@ -18,12 +18,14 @@ size_t count_ranges(const Fetch& fetch) {
 
 }  // namespace
 
-FetchServer::FetchServer(World& world, const Config& config, ServedLinks& links, const SharedWord& pace)
+FetchServer::FetchServer(World& world, const Config& config, ServedLinks& links, const Passes& passes,
+                         const SharedWord& pace)
     : world_(world),
       geometry_(config.detector),
       longest_lag_(config.longest_lag()),
       end_of_samples_(start_of_frame(geometry_.sample_from(end_of_time) - frame_samples)),
       links_(links),
+      passes_(passes),
       pace_(pace),
       writer_(geometry_) {}
 
@@ -79,7 +81,9 @@ void FetchServer::attempt(Request request, Instant now) {
   Instant retry = now;
   reply_.pieces.clear();
   for (const Piece& piece : request.fetch.pieces) {
-    const std::optional<Duration> wait = time_to_wait(piece, request.fetch.overdue, now);
+    const std::optional<Duration> wait = passes_.may_give(piece.ranges, request.fetch.epoch)
+                                             ? time_to_wait(piece, request.fetch.overdue, now)
+                                             : max_fetch_wait / 10;
     reply_.pieces.push_back(wait ? std::nullopt : std::optional(PieceContents{}));
     if (wait && *wait <= request.deadline - now) {
       retry = std::max(retry, now + *wait);
@@ -112,9 +116,6 @@ std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, SampleRang
   SampleIndex end;
   SampleIndex reached = last_end;
   for (ServedLink& link : links_.find(piece.links)) {
-    if (!link.ring.is_open()) {
-      return max_fetch_wait / 10;
-    }
     if (link.answerable() >= last_end) {
       continue;
     }
@@ -157,8 +158,8 @@ void FetchServer::answer(const Request& request) {
   for (size_t i = 0; i < pieces.size(); ++i) {
     room += reply_.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
   }
-  const Bytes payload =
-      request.fetch.delivery == Delivery::compressed ? read_compressed(pieces, room) : read_raw(pieces, room);
+  const Bytes payload = request.fetch.delivery == Delivery::compressed ? read_compressed(request.fetch, room)
+                                                                       : read_raw(request.fetch, room);
   world_.send(request.peer, reply_, {&payload, 1});
 }
 
@@ -178,17 +179,19 @@ void FetchServer::for_each_ready(std::span<const Piece> pieces, Visit visit) {
   }
 }
 
-Bytes FetchServer::read_raw(std::span<const Piece> pieces, uint64_t most_bytes) {
+Bytes FetchServer::read_raw(const Fetch& fetch, uint64_t most_bytes) {
+  const std::vector<Piece>& pieces = fetch.pieces;
   Buffer buffer(most_bytes);
   uint64_t size = 0;
   for_each_ready(pieces, [&](size_t i) {
-    reply_.pieces[i] = read(pieces[i], buffer.data() + size);
-    size += reply_.pieces[i]->size;
+    reply_.pieces[i] = read(pieces[i], fetch.epoch, buffer.data() + size);
+    size += reply_.pieces[i] ? reply_.pieces[i]->size : 0;
   });
   return buffer.share(0, size);
 }
 
-Bytes FetchServer::read_compressed(std::span<const Piece> pieces, uint64_t most_bytes) {
+Bytes FetchServer::read_compressed(const Fetch& fetch, uint64_t most_bytes) {
+  const std::vector<Piece>& pieces = fetch.pieces;
   ReadAhead& ahead = writer_.plan_reading();
   for (const Piece& piece : pieces) {
     for (const ServedLink& link : links_.find(piece.links)) {
@@ -199,8 +202,10 @@ Bytes FetchServer::read_compressed(std::span<const Piece> pieces, uint64_t most_
   reply_.stored_sizes.resize(pieces.size());
   for_each_ready(pieces, [&](size_t i) {
     const std::span<std::byte> room = writer_.room_for(pieces[i].full_bytes(geometry_));
-    reply_.pieces[i] = read(pieces[i], room.data());
-    reply_.stored_sizes[i] = writer_.add(pieces[i], room.first(reply_.pieces[i]->size));
+    reply_.pieces[i] = read(pieces[i], fetch.epoch, room.data());
+    if (reply_.pieces[i]) {
+      reply_.stored_sizes[i] = writer_.add(pieces[i], room.first(reply_.pieces[i]->size));
+    }
   });
   return writer_.finish();
 }
@@ -215,13 +220,17 @@ void FetchServer::prefetch(const Piece& piece) {
   }
 }
 
-PieceContents FetchServer::read(const Piece& piece, std::byte* out) {
+/// Nothing if a link has just gone back into the times of earlier rings.
+std::optional<PieceContents> FetchServer::read(const Piece& piece, Epoch epoch, std::byte* out) {
   PieceContents contents;
   std::byte* end = out;
   for (ServedLink& link : links_.find(piece.links)) {
     for (const SampleRange range : piece.ranges) {
       end = link.read(range, end, contents.gaps);
     }
+  }
+  if (!passes_.may_give(piece.ranges, epoch)) {
+    return std::nullopt;
   }
   contents.size = end - out;
   contents.checksum = piece_checksum(piece, contents.gaps, {out, end});

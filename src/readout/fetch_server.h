@@ -8,7 +8,7 @@
 #include "format/piece_store.h"
 #include "format/readout_messages.h"
 #include "net/world.h"
-#include "readout/served_links.h"
+#include "readout/passes.h"
 
 namespace pluck {
 
@@ -29,7 +29,8 @@ struct FetchCounts {
 class FetchServer {
  public:
   /// `pace` is RingLayout::pace.
-  FetchServer(World& world, const Config& config, ServedLinks& links, const SharedWord& pace);
+  FetchServer(World& world, const Config& config, ServedLinks& links, const Passes& passes,
+              const SharedWord& pace);
 
   /// Whether a range has samples, and only ones that could exist.
   bool is_valid(SampleRange range) const;
@@ -57,18 +58,19 @@ class FetchServer {
   std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
   SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
-  Bytes read_raw(std::span<const Piece> pieces, uint64_t most_bytes);
-  Bytes read_compressed(std::span<const Piece> pieces, uint64_t most_bytes);
+  Bytes read_raw(const Fetch& fetch, uint64_t most_bytes);
+  Bytes read_compressed(const Fetch& fetch, uint64_t most_bytes);
   template <class Visit>
   void for_each_ready(std::span<const Piece> pieces, Visit visit);
   void prefetch(const Piece& piece);
-  PieceContents read(const Piece& piece, std::byte* out);
+  std::optional<PieceContents> read(const Piece& piece, Epoch epoch, std::byte* out);
 
   World& world_;
   Geometry geometry_;
   Duration longest_lag_;
   SampleIndex end_of_samples_;
   ServedLinks& links_;
+  const Passes& passes_;
   const SharedWord& pace_;
   absl::btree_multimap<Instant, Request> parked_;  ///< By when to try again.
   size_t parked_ranges_ = 0;

@@ -126,6 +126,7 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
       static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
   is_scattered_ = !has_untold_wait_ && has_some(ring, {lost_until_ - untold, lost_until_});
   dropped_offset_ = health.dropped_offset();
+  dropped_count_offset_ = health.dropped_count_offset.load(std::memory_order_relaxed);
   const Doubt doubt = dropped_.is_rising(now) && !has_moved ? health.doubt() : Doubt::none;
   doubt_lasted_ = std::exchange(doubt_, doubt) == doubt ? doubt_lasted_ + watched : 0ns;
   last_look_ = now;
@@ -228,6 +229,7 @@ void LinkWatch::remember_if_long(SampleRange gap) {
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
   LinkProgress progress = is_stalled() ? diagnose_stall() : diagnose_flow();
   progress.link = link;
+  progress.count_offset = progress.is_trustable ? dropped_count_offset_ : 0;
   progress.unreported = last_look_ - reported_until_;
   if (has_new_losses_ || lost_.is_rising(last_look_)) {
     progress.losses = losses_;
@@ -289,7 +291,8 @@ LinkProgress LinkWatch::diagnose_flow() const {
         early_.is_rising(last_look_) && early_.lasted(last_look_) >= link_wait_ && dropped_offset_ > 0ns;
     return {.trouble = is_ahead ? LinkTrouble::clock_ahead : LinkTrouble::skipping,
             .lasted = lost_.lasted(last_look_),
-            .offset = is_ahead ? dropped_offset_ : -overdue_};
+            .offset = is_ahead ? dropped_offset_ : -overdue_,
+            .is_trustable = is_ahead && trustable_.contains(dropped_offset_)};
   }
   if (behind_for_ >= link_wait_) {
     return {.trouble = LinkTrouble::late, .lasted = behind_for_, .offset = -overdue_};

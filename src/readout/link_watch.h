@@ -98,6 +98,7 @@ class LinkWatch {
   Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};
+  int64_t dropped_count_offset_ = 0;
   Doubt doubt_ = Doubt::none;  ///< Why they are dropped.
   Duration doubt_lasted_{};
 };

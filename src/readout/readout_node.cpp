@@ -38,12 +38,10 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
-        reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
-                    holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
-                    rings.began_at.in(ring_memory).front(), rings.is_open.in(ring_memory).front(),
-                    world.now()),
-        server_(world, config, links_, rings.pace.in(ring_memory).front()),
-        served_dumps_(world, links_, claims_, rescuer_, reuse_mark_),
+        passes_(rings, ring_memory, holds, hold_memory, links_.all()),
+        reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), claims_, passes_, world.now()),
+        server_(world, config, links_, passes_, rings.pace.in(ring_memory).front()),
+        served_dumps_(world, links_, claims_, rescuer_, passes_, reuse_mark_),
         dumps_(world, config, index, served_dumps_, holds, hold_memory) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
       since = world.now().time_since_epoch().count();
@@ -83,6 +81,7 @@ class ReadoutNode final : public Machine {
     for (const Piece& piece : fetch.pieces) {
       claim(fetch, piece);
     }
+    reuse_mark_.follow_claims();
     server_.serve(peer, std::move(fetch));
     return true;
   }
@@ -99,9 +98,7 @@ class ReadoutNode final : public Machine {
     }
     meet_cluster(keep.through != TriggerId{} || keep.recorded.has_triggers);
     rescuer_.note_lead(keep.lead);
-    if (!links_.all().empty()) {
-      reuse_mark_.note_recorded(keep.recorded, links_.all(), world_.now(), clock());
-    }
+    passes_.on_keep(keep, world_.now());
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};
     kept.lacks_base = !assembler_.has_base(keep, claims_.keep());
     if (!kept.lacks_base && !take(std::move(keep))) {
@@ -109,9 +106,8 @@ class ReadoutNode final : public Machine {
     }
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
     add_progress(kept);
-    reuse_mark_.update(claims_, links_.all(), world_.now(), kept.clock);
-    kept.reuses = reuse_mark_.reuses();
-    kept.repeated = reuse_mark_.repeated().ranges;
+    reuse_mark_.update(links_.all(), world_.now(), kept.clock);
+    passes_.describe(kept);
     world_.send(peer, kept);
     return true;
   }
@@ -197,7 +193,14 @@ class ReadoutNode final : public Machine {
 
   bool handle(Peer peer, AskLinkTroubles /*ask*/) {
     watch_links();
-    world_.send(peer, links_.troubles(world_.clock()));
+    LinkTroubles troubles = links_.troubles(world_.clock());
+    for (size_t index = 0; index < clocks_.size(); ++index) {
+      if (const LinkClockState& state = clocks_[index];
+          state.vouched_offset != 0 && state.vouched_offset != state.tracks[state.trusted & 1].offset) {
+        troubles.not_as_trusted.push_back(links_.all()[index].id);
+      }
+    }
+    world_.send(peer, troubles);
     return true;
   }
 
@@ -208,7 +211,9 @@ class ReadoutNode final : public Machine {
     }
     spdlog::warn("an operator trusts the present time of link {}", trust.link);
     const Instant until = world_.now() + 2 * (link_clock_proof + config_.link_wait);
-    clocks_[found - links_.all().begin()].trust_until = until.time_since_epoch().count();
+    LinkClockState& state = clocks_[found - links_.all().begin()];
+    state.vouched_offset = trust.count_offset.value_or(found->ring.health().dropped_count_offset);
+    state.trust_until = until.time_since_epoch().count();
     return true;
   }
 
@@ -324,6 +329,7 @@ class ReadoutNode final : public Machine {
   Claims claims_;
   KeepAssembler assembler_;
   Rescuer rescuer_;
+  Passes passes_;
   ReuseMark reuse_mark_;
   FetchServer server_;
   ServedDumps served_dumps_;

@@ -10,8 +10,9 @@ namespace pluck {
 /// Gives the writer of dumps this node's links and claims.
 class ServedDumps final : public DumpSource {
  public:
-  ServedDumps(const World& world, ServedLinks& links, Claims& claims, Rescuer& rescuer, const ReuseMark& mark)
-      : world_(world), links_(links), claims_(claims), rescuer_(rescuer), mark_(mark) {}
+  ServedDumps(const World& world, ServedLinks& links, Claims& claims, Rescuer& rescuer, Passes& passes,
+              ReuseMark& mark)
+      : world_(world), links_(links), claims_(claims), rescuer_(rescuer), passes_(passes), mark_(mark) {}
 
   DetectorTime clock() const override { return links_.clock(world_.clock()); }
   Ring ring_of(LinkId link) override { return find(link).ring; }
@@ -25,9 +26,14 @@ class ServedDumps final : public DumpSource {
   std::optional<Gap> leading_gap(LinkId link, SampleRange range) override {
     return find(link).leading_gap(range);
   }
-  SampleSet repeated() const override { return mark_.repeated(); }
+  SampleSet repeated() const override { return passes_.repeated(); }
+  std::optional<SampleSet> spent_by_earlier_rings() const override {
+    return passes_.spent_by_earlier_rings();
+  }
+  void add_from_earlier_rings(const SampleSet& times) override { passes_.add_from_earlier_rings(times); }
   void claim(std::map<ModuleId, SampleSet> samples) override {
     if (claims_.claim_for_dumps(std::move(samples))) {
+      mark_.follow_claims();
       rescuer_.review(claims_.keep(), world_.now(), clock());
     }
   }
@@ -43,7 +49,8 @@ class ServedDumps final : public DumpSource {
   ServedLinks& links_;
   Claims& claims_;
   Rescuer& rescuer_;
-  const ReuseMark& mark_;
+  Passes& passes_;
+  ReuseMark& mark_;
 };
 
 }  // namespace pluck

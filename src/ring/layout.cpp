@@ -7,6 +7,7 @@ namespace pluck {
 namespace {
 
 constexpr uint64_t cache_line_bytes = 64;
+constexpr uint64_t words_per_line = cache_line_bytes / sizeof(SharedWord);
 
 /// Hands out the regions of a block, after its identity, each on cache lines of its own.
 class Carver {
@@ -44,9 +45,10 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   Carver carver;
   carver.carve(pace, 1);
   carver.carve(reuse_mark, 1);
+  spent_here = {reuse_mark.offset + sizeof(SharedWord), words_per_line - 2};
   carver.carve(lost_before, 1);
   carver.carve(served_since, 1);
-  carver.carve(began_at, 1);
+  carver.carve(spent_before, words_per_line);
   carver.carve(is_open, 1);
   carver.carve(written, links.size());
   carver.carve(started, links.size());

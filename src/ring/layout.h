@@ -61,10 +61,10 @@ struct LinkClockState {
   std::array<Track, 2> tracks;
   SharedWord votes;    ///< For the rival, in samples.
   SharedWord skew_ns;  ///< The host's, with `clock_offset_s`, when the trusted track was believed.
-  /// By the steady clock. It is the only word that the readout node writes, at `pluck trust`.
+  /// By the steady clock. The readout node writes only this and `vouched_offset`, at `pluck trust`.
   SharedWord trust_until;
   SharedWord heeded;  ///< The last value of it that the writer has seen.
-  int64_t padding;
+  SharedWord vouched_offset;
 };
 static_assert(sizeof(LinkClockState) % 64 == 0, "as LinkHealth");
 
@@ -86,18 +86,18 @@ struct RingLayout {
   /// samples.
   Range<Duration> trustable;
 
-  Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
-  Region<SharedWord> reuse_mark;  ///< One: no trigger needs this sample or later ones. 0 if that is unknown.
+  Region<SharedWord> pace;  ///< One: the nanoseconds between the link process's writes, as a hint.
+  Region<SharedWord>
+      reuse_mark;  ///< One: writers may use the timestamps from this one on again. With 0, none.
+  Region<SharedWord> spent_here;  ///< See SpentTimes.
   /// One: earlier samples went with earlier rings. 0 until the node has heard of the cluster, and -1 in a new
   /// one.
   Region<SharedWord> lost_before;
   Region<SharedWord> served_since;  ///< One: by a readout node, in nanoseconds of the steady clock.
-  /// One: the detector time at which they were first served, in nanoseconds, or the earliest that a step back
-  /// has brought into their reach. 0 until they have had a Keep.
-  Region<SharedWord> began_at;
-  Region<SharedWord> is_open;            ///< One: 0 until records may be made from them. See ReuseMark.
-  Region<SharedWord> written;            ///< By link.
-  Region<SharedWord> started;            ///< By link.
+  Region<SharedWord> spent_before;  ///< See SpentTimes.
+  Region<SharedWord> is_open;  ///< One: 0 until the leader has told them all that earlier rings have spent.
+  Region<SharedWord> written;  ///< By link.
+  Region<SharedWord> started;  ///< By link.
   Region<SharedWord> slot_offsets;       ///< By age, the newest first, then link.
   Region<WriterHistory> history;         ///< By link.
   Region<LinkClockState> clocks;         ///< By link.

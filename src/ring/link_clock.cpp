@@ -9,6 +9,7 @@ namespace {
 constexpr Duration slack = 2ms;
 /// A board's crystal may be slower than its host's by one part in this many.
 constexpr int64_t drift = 10'000;
+constexpr size_t most_overtaken = 256;
 constexpr Duration longest = end_of_time.time_since_epoch();
 
 /// Paces are measured against this, so that an old one sinks and cannot outrun its board.
@@ -54,6 +55,9 @@ LinkClock::Judgement LinkClock::judge(SampleRange range, SampleCount count, Host
 
   Track& track = trusted();
   const bool is_trusted = has(track, piece);
+  if (!is_trusted && is_vouched_for(piece, now)) {
+    return judge_vouched(piece, now);
+  }
   if (has_passed(count, range.size())) {
     return is_trusted ? Judgement{Verdict::repeated} : dropped(Verdict::superseded, Doubt::count_went_back);
   }
@@ -62,29 +66,53 @@ LinkClock::Judgement LinkClock::judge(SampleRange range, SampleCount count, Host
     return judge_rival(piece, now, queued);
   }
   if (DetectorTime{(range.end.value - 1) * period_} >= limit(now) - queued) {
-    return {Verdict::early, Doubt::out_of_reach, lead_of(piece.offset, piece.pace, now) + queued};
+    const Duration lead = lead_of(piece.offset, piece.pace, now) + queued;
+    if (!is_vouched_for(piece, now) || used_word_ == state_->heeded) {
+      return {Verdict::early, Doubt::out_of_reach, lead};
+    }
+    allow_lead(lead, now);
   }
   raise(track.pace_ns, piece.pace.count());
   return {};
 }
 
-/// After `pluck trust` the link is as new, and for a while its first offset may also be ahead.
 void LinkClock::heed_operator(Instant now) {
   if (const int64_t until = state_->trust_until; until != state_->heeded) [[unlikely]] {
     if (now < Instant{Duration{until}}) {
-      forget();
+      store(state_->votes, 0);
     }
     store(state_->heeded, until);
   }
+}
+
+bool LinkClock::is_vouched_for(const Piece& piece, HostTime now) const {
+  return now.steady < Instant{Duration{state_->heeded}} && piece.offset == state_->vouched_offset &&
+         trustable_.contains(lead_of(piece.offset, piece.pace, now));
+}
+
+/// The trusted track stays until the proof is over, or any other offset would pass for that of a first boot.
+/// Then it is forgotten, since the count may have begun again.
+LinkClock::Judgement LinkClock::judge_vouched(const Piece& piece, HostTime now) {
+  vote(piece);
+  if (!has(rival(), piece) || votes() < proof_) {
+    return {Verdict::unproven, Doubt::unsteady, lead_of(piece.offset, piece.pace, now)};
+  }
+  store(trusted().is_set, 0);
+  return {Verdict::proven};
+}
+
+void LinkClock::allow_lead(Duration lead, HostTime now) {
+  store(state_->skew_ns, (now.skew() + clock_offset_ + lead).count());
+  used_word_ = state_->heeded;
 }
 
 void LinkClock::vote(const Piece& piece) {
   Track& track = rival();
   if (!has(track, piece)) {
     // A simulated link has its time from the host, so a new boot of it has nothing to prove.
-    const bool is_vouched_for = is_simulated_ && is_new_boot(piece.boot);
-    store(state_->votes, is_vouched_for ? proof_ : std::max<int64_t>(votes() - piece.counts.size(), 0));
-    if (has(trusted(), piece) || (votes() > 0 && !is_vouched_for)) {
+    const bool needs_no_proof = is_simulated_ && is_new_boot(piece.boot);
+    store(state_->votes, needs_no_proof ? proof_ : std::max<int64_t>(votes() - piece.counts.size(), 0));
+    if (has(trusted(), piece) || (votes() > 0 && !needs_no_proof)) {
       return;
     }
     store(track.is_set, 0);
@@ -93,12 +121,20 @@ void LinkClock::vote(const Piece& piece) {
     store(track.pace_ns, piece.pace.count());
     store(track.next, piece.counts.begin);
     store(track.is_set, 1);
+    overtaken_ = {{{-1, piece.counts.begin}}};
   }
   raise(track.pace_ns, piece.pace.count());
   if (piece.counts.begin >= track.next) {
+    overtaken_.add({track.next, piece.counts.begin});
     store(track.next, piece.counts.end);
-    store(state_->votes, std::min(votes() + piece.counts.size(), proof_));
+  } else if (!(RangeSet<int64_t>{{piece.counts}} - overtaken_).empty()) {
+    return;
   }
+  overtaken_.remove(piece.counts);
+  if (overtaken_.ranges.size() > most_overtaken) {
+    overtaken_.ranges.erase(overtaken_.ranges.begin());
+  }
+  store(state_->votes, std::min(votes() + piece.counts.size(), proof_));
 }
 
 LinkClock::Judgement LinkClock::judge_rival(const Piece& piece, HostTime now, Duration queued) const {
@@ -121,8 +157,7 @@ LinkClock::Judgement LinkClock::judge_rival(const Piece& piece, HostTime now, Du
 bool LinkClock::is_credible(const Piece& piece, Duration pace, HostTime now) const {
   const Duration lead = lead_of(piece.offset, pace, now);
   if (is_new_boot(piece.boot)) {
-    const bool is_operators_word = trusted().is_set == 0 && now.steady < Instant{Duration{state_->heeded}};
-    return trustable_.begin <= lead && lead < (is_operators_word ? trustable_.end : max_link_clock_lead);
+    return trustable_.begin <= lead && lead < max_link_clock_lead;
   }
   const Duration distance = std::chrono::abs(lead);
   const bool is_nearer = distance < std::chrono::abs(lead_of(trusted().offset, pace, now));
@@ -138,7 +173,7 @@ void LinkClock::believe(SampleIndex first, HostTime now) {
   }
   const Duration lead = lead_of(track.offset, Duration{track.pace_ns}, now);
   store(track.next, first.value - track.offset);
-  store(state_->skew_ns, (now.skew() + clock_offset_ + (lead < max_link_clock_lead ? 0ns : lead)).count());
+  allow_lead(lead < max_link_clock_lead ? 0ns : lead, now);
   store(state_->votes, 0);
   store(state_->trusted, ~state_->trusted & 1);
   store(rival().is_set, 0);

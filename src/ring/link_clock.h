@@ -12,6 +12,7 @@
 //  4. One rival boot and offset is tracked. Its fresh samples vote for it, and all others against it.
 //  5. The rival is believed at a net 0.2 s of votes, if it is within 100 ms of the host's clock, and nearer
 //     than the trusted offset or within 2 ms. A boot's first offset may instead lag by the longest lag.
+//  6. For a while after `pluck trust`, the one offset that the operator was shown needs only the votes.
 //
 // So a step away from the host's clock is dropped however long it lasts, and the first piece after its return
 // is kept. A step towards it is a correction. All state lies in the rings, so a restart forgets nothing, and
@@ -30,7 +31,7 @@ inline constexpr Duration max_link_clock_lead = 100ms;
 /// The net votes that a new offset needs.
 inline constexpr Duration link_clock_proof = 200ms;
 
-/// A view, cheap to copy, for the ring's one writer.
+/// For the ring's one writer.
 class LinkClock {
  public:
   enum class Verdict : uint8_t {
@@ -87,6 +88,9 @@ class LinkClock {
   Duration lead_of(int64_t offset, Duration pace, HostTime now) const;
 
   void heed_operator(Instant now);
+  bool is_vouched_for(const Piece& piece, HostTime now) const;
+  Judgement judge_vouched(const Piece& piece, HostTime now);
+  void allow_lead(Duration lead, HostTime now);
   void vote(const Piece& piece);
   Judgement judge_rival(const Piece& piece, HostTime now, Duration queued) const;
   bool is_credible(const Piece& piece, Duration pace, HostTime now) const;
@@ -98,6 +102,8 @@ class LinkClock {
   int64_t end_;    ///< Of time, in samples.
   int64_t proof_;  ///< In samples.
   bool is_simulated_;
+  int64_t used_word_ = 0;        ///< The last `heeded` under which a lead was allowed. Each allows one.
+  RangeSet<int64_t> overtaken_;  ///< The rival's latest counts that have yet to vote. A restart forgets them.
 };
 
 }  // namespace pluck

@@ -69,9 +69,8 @@ struct LinkHealth {
   SharedPacketSource second_sender;  ///< The last whose packets were dropped.
   SharedCounter packets_fragmented;  ///< Those that came in IP fragments.
   SharedWord lost_until;             ///< The sample after the last that was lost.
-  /// How far behind the host's clock the ring's first samples were. The readout node clears it. See
-  /// ReuseMark.
-  SharedWord first_lag_ns;
+  SharedWord
+      dropped_count_offset;  ///< The timestamp less the count of the last samples that were not believed.
   std::array<int64_t, 2> padding;
 };
 static_assert(sizeof(LinkHealth) % 64 == 0,

@@ -12,7 +12,6 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       slot_offsets_(&layout.slot_offsets.in(memory)[index]),
       lost_before_(layout.lost_before.in(memory).data()),
       served_since_(layout.served_since.in(memory).data()),
-      is_open_(layout.is_open.in(memory).data()),
       history_(&layout.history.in(memory)[index]),
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),

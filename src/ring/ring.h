@@ -38,14 +38,8 @@ class Ring {
   SampleIndex started() const { return bounded(started_->load(std::memory_order_acquire)); }
   /// When a readout node first served these rings.
   Instant served_since() const { return Instant{Duration{served_since_->load(std::memory_order_relaxed)}}; }
-  /// Whether records may be made from it yet.
-  bool is_open() const { return is_open_->load(std::memory_order_relaxed) != 0; }
 
   const LinkHealth& health() const { return *health_; }
-  /// As in LinkHealth, once the link has started, and only once.
-  Duration take_first_lag() const {
-    return Duration{written() > SampleIndex{0} ? health_->first_lag_ns.exchange(0) : 0};
-  }
 
   /// Those of the frame that the ring has.
   FrameBits samples_in(FrameIndex frame) const { return slot_of(frame).load_stamp().present(frame); }
@@ -153,7 +147,6 @@ class Ring {
   SharedWord* slot_offsets_;
   const SharedWord* lost_before_;
   const SharedWord* served_since_;
-  const SharedWord* is_open_;
   const WriterHistory* history_;
   LinkHealth* health_;
   SharedWord* stamps_;

@@ -57,8 +57,13 @@ void RingWriter::write(SampleRange range, SampleCount count, HostTime now, Fill 
 }
 
 void RingWriter::skip(SampleRange range, SampleCount count, HostTime now) {
-  if (const SampleRange admitted = is_kept(range, count, now) ? admit(range, now) : SampleRange{};
-      !admitted.empty()) {
+  if (is_kept(range, count, now)) {
+    leave_out(range, now);
+  }
+}
+
+void RingWriter::leave_out(SampleRange range, HostTime now) {
+  if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
     count_lost(admitted);
     set_written(admitted.end);
   }
@@ -98,6 +103,9 @@ LinkClock::Verdict RingWriter::screen(SampleRange range, SampleCount count, Host
                             : verdict == unproven ? LinkCount::samples_unproven
                                                   : LinkCount::samples_misstamped;
     health()[cause].add(range.size());
+    health().dropped_count_offset.store(
+        static_cast<int64_t>(static_cast<uint64_t>(range.begin.value) - count.count),
+        std::memory_order_relaxed);
     note_out_of_time(range, doubt, lead);
   }
   return verdict;
@@ -183,9 +191,6 @@ SampleRange RingWriter::admit(SampleRange range, HostTime now) {
   if (host_clock_returned || leaps) {
     begin_stretch(range.begin);
     give_next_slot_to(frame_of(range.begin));
-  }
-  if (written == SampleIndex{0}) {
-    health().first_lag_ns = (now.clock + clock_offset_ - geometry_.time_of(range.end)).count();
   }
   if (written == SampleIndex{0} || range.begin < ring_.started()) {
     ring_.started_->store(range.begin.value, std::memory_order_release);

@@ -55,6 +55,8 @@ class RingWriter {
   LinkClock::Verdict screen(SampleRange range, SampleCount count, HostTime now, Duration queued,
                             absl::FunctionRef<void()> put_the_rest);
   void put(SampleIndex first, ByteView samples, HostTime now);
+  /// In place of put(), to make the piece a gap.
+  void leave_out(SampleRange range, HostTime now);
   /// A piece that begins here or earlier leaves no hole.
   SampleIndex next() const { return clock_.next(); }
 

@@ -197,6 +197,7 @@ void Leader::track(Trigger& trigger) {
   if (const SharedLinks awaited = records_.awaited_links(trigger.id)) {
     shards_.narrow(trigger, awaited);
     needs_.narrow(trigger, awaited);
+    records_.note_inherited_interim(trigger);
   }
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));

@@ -15,9 +15,10 @@ namespace {
 class LinkProcess final : public Machine {
  public:
   LinkProcess(World& world, const SimLoop& loop, const Config& config, const RingLayout& layout,
-              Memory memory, const CurrentHolds& holds)
+              Memory memory, const CurrentHolds& holds, std::function<uint32_t(DetectorTime)> seed_at)
       : world_(world),
         loop_(loop),
+        seed_at_(std::move(seed_at)),
         links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
     PLUCK_CHECK(attach_block(memory, layout.size, layout.identity).has_value());
     layout.pace.in(memory).front() = pace.count();
@@ -25,6 +26,7 @@ class LinkProcess final : public Machine {
 
   bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
   Instant step() override {
+    links_.set_seed(seed_at_(world_.clock()));
     // The rings keep a reading of the steady clock for the next writer, so it must not begin anew with each.
     links_.write_until({world_.clock(), Instant{loop_.elapsed()}});
     return world_.now() + pace;
@@ -35,13 +37,19 @@ class LinkProcess final : public Machine {
 
   World& world_;
   const SimLoop& loop_;
+  std::function<uint32_t(DetectorTime)> seed_at_;
   SimulatedLinks links_;
 };
 
 }  // namespace
 
 Cluster::Cluster(SimLoop& loop, const Config& config)
-    : network(loop, config), etcd(loop), loop_(loop), config_(config), processes_(config.nodes.size()) {
+    : network(loop, config),
+      etcd(loop),
+      passes(config),
+      loop_(loop),
+      config_(config),
+      processes_(config.nodes.size()) {
   while (disks_.size() < config.nodes_of(Role::storage).size()) {
     disks_.emplace_back(loop);
   }
@@ -84,7 +92,8 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
                            *memories_[node.index].writers_holds, loop_.random());
       }
       return std::make_unique<LinkProcess>(world, loop_, config_, RingLayout(config_, node.index),
-                                           memories_[node.index].rings, *memories_[node.index].writers_holds);
+                                           memories_[node.index].rings, *memories_[node.index].writers_holds,
+                                           std::bind_front(&ClockPasses::seed_at, &passes, node.index));
     case Role::readout:
       return make_readout_node(world, config_, node, memories_[node.index].rings, memories_[node.index].holds)
           .value();

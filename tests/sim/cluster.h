@@ -10,6 +10,7 @@
 
 #include "ring/current_rings.h"
 #include "sim/archive_folders.h"
+#include "sim/clock_passes.h"
 #include "support/sim_bookmark_store.h"
 #include "support/sim_disk.h"
 #include "support/sim_note_store.h"
@@ -39,6 +40,7 @@ class Cluster {
 
   SimNetwork network;
   SimEtcd etcd;
+  ClockPasses passes;
   std::map<std::string, std::optional<HostNote>> notes;  ///< By host. Entries must not be erased.
   /// Clusters may share it, if it is replaced before they start.
   std::shared_ptr<ArchiveFolders> archive = std::make_shared<ArchiveFolders>();

@@ -35,10 +35,7 @@ std::vector<Havoc::Strike> Havoc::process_faults() {
       [this] { faults_.knock_out(trial_.leader(), any_length()); },
       [this] { faults_.pause(trial_.leader().id, random_.between(500ms, 3s)); },
       [this] { random_.pick(trial_.senders).restart(); },
-      [this] {
-        faults_.jump_clock(any_node().host, random_.spread(10ms, 30s) * random_.one_of({-1, 1}),
-                           any_length());
-      },
+      [this] { jump_a_clock(); },
       [this] { faults_.slow_clock(any_node().host, random_.one_of({0.01, 0.5, 0.9}), any_length()); },
       [this] { stall_role(); },
       [this] { cut_all_power(); },
@@ -103,6 +100,18 @@ void Havoc::stall_role() {
 }
 
 /// etcd keeps its data in memory, so it comes back empty.
+/// Now and then it happens in a reboot, or while a node of the host does not look.
+void Havoc::jump_a_clock() {
+  const Node& node = any_node();
+  const Duration step = random_.spread(10ms, 30s) * random_.one_of({-1, 1});
+  faults_.jump_clock(node.host, step, any_length());
+  if (random_.chance(0.2)) {
+    faults_.power_off(node.host, random_.spread(10ms, 1s));
+  } else if (random_.chance(0.2)) {
+    faults_.pause(node.id, any_length());
+  }
+}
+
 void Havoc::cut_all_power() {
   const bool spares_readout = random_.chance(0.5);
   for (const Node& node : trial_.config.nodes) {

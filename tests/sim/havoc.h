@@ -26,6 +26,7 @@ class Havoc {
   std::vector<Strike> disk_faults();
   void repeat();
   void stall_role();
+  void jump_a_clock();
   void cut_all_power();
   void hand_over();
   void slow_down_a_trigger_node();

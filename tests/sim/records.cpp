@@ -1,7 +1,5 @@
 #include "sim/records.h"
 
-#include "core/simulated_samples.h"
-
 namespace pluck::sim {
 namespace {
 
@@ -77,17 +75,34 @@ void RecordChecker::begin_record(const Record& record) {
   findings_.require(ascend_and_are_merged(record.missing), "exact",
                     "the gaps of {} are not in order, or not merged", name_of(trigger));
   covered_.clear();
+  passes_of_.clear();
   for (const Gap& gap : record.missing) {
     covered_[gap.link].push_back(gap.range);
   }
 }
 
 void RecordChecker::on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) {
-  std::vector<std::byte> expected(range.size() * config_.detector.sample_bytes());
-  simulate_samples({config_.simulation.seed}, config_.detector, link, range, expected);
-  findings_.require(std::ranges::equal(samples, expected), "exact", "{} has wrong samples on link {}",
-                    name_of(record.accepted.trigger), link);
+  const ClockPasses::Set passes = passes_.that_give(link, range, samples);
+  if (findings_.require(!passes.empty(), "exact", "{} has wrong samples on link {}",
+                        name_of(record.accepted.trigger), link) &&
+      record.complete()) {
+    check_pass(record, link, range, passes);
+  }
   covered_[link].push_back(range);
+}
+
+void RecordChecker::check_pass(const Record& record, LinkId link, SampleRange range,
+                               const ClockPasses::Set& passes) {
+  ClockPasses::Set& common = passes_of_.try_emplace(link, passes).first->second;
+  common = common & passes;
+  findings_.require(!common.empty(), "one pass", "{} is complete, and has two passes of the clock on link {}",
+                    name_of(record.accepted.trigger), link);
+  for (const auto& [others, samples] : complete_[link]) {
+    findings_.require(!(ClockPasses::Set{others} & passes).empty() || !samples.overlaps(range), "one pass",
+                      "{} is complete, and differs from another such record on link {}",
+                      name_of(record.accepted.trigger), link);
+  }
+  complete_[link][passes.ranges].add(range);
 }
 
 void RecordChecker::end_record(const Record& record) {

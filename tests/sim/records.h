@@ -2,14 +2,16 @@
 #pragma once
 
 #include "sim/clients.h"
+#include "sim/clock_passes.h"
 #include "sim/ledger.h"
 
 namespace pluck::sim {
 
 class RecordChecker final : public ReadObserver {
  public:
-  RecordChecker(SimLoop& loop, const Config& config, const Ledger& ledger, Findings& findings)
-      : loop_(loop), config_(config), ledger_(ledger), findings_(findings) {}
+  RecordChecker(SimLoop& loop, const Config& config, const Ledger& ledger, const ClockPasses& passes,
+                Findings& findings)
+      : loop_(loop), config_(config), ledger_(ledger), passes_(passes), findings_(findings) {}
 
   /// A pass begins now, so it must see everything that has been committed, opening pages aside.
   void begin_pass();
@@ -24,14 +26,20 @@ class RecordChecker final : public ReadObserver {
   void end_run(const RunInfo& run, const RecordQuery& query) override;
 
  private:
+  void check_pass(const Record& record, LinkId link, SampleRange range, const ClockPasses::Set& passes);
+
   SimLoop& loop_;
   const Config& config_;
   const Ledger& ledger_;
+  const ClockPasses& passes_;
   Findings& findings_;
   Duration began_at_{};
   PageNumber least_head_;
   std::set<TriggerId> seen_;
   std::map<LinkId, std::vector<SampleRange>> covered_;  ///< In the current record, by samples or by gaps.
+  std::map<LinkId, ClockPasses::Set> passes_of_;        ///< Those that all samples of the current record fit.
+  /// The samples of all complete records, by the passes that they fit.
+  std::map<LinkId, std::map<std::vector<Range<uint32_t>>, SampleSet>> complete_;
 };
 
 }  // namespace pluck::sim

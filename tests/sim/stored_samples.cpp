@@ -11,6 +11,10 @@ bool has_some_of(const DumpPack& pack, const DumpManifest& manifest, const Gap& 
       !pack.stretch.links.contains(gap.link)) {
     return false;
   }
+  // That marks a time which came twice, and the GapChecker asks whether it did.
+  if (gap.reason == GapReason::link_gap && gap.range.size() == 1) {
+    return false;
+  }
   SampleSet samples{{pack.stretch.range & gap.range}};
   for (const Gap& own : std::ranges::equal_range(manifest.gaps, gap.link, {}, &Gap::link)) {
     samples.remove(own.range);

@@ -55,7 +55,7 @@ class Trial {
   DeletionChecker deletions{config, cluster, copies, ledger, findings};
   AnswerChecker answers{loop, config, ledger, findings};
   GapChecker gaps{loop, config, ledger, findings};
-  RecordChecker records{loop, config, ledger, findings};
+  RecordChecker records{loop, config, ledger, cluster.passes, findings};
   BoundsChecker bounds{loop, config, cluster.network, findings};
   Faults faults{loop, config, cluster, {copies, answers, gaps}};
   Duration dump_every{};  ///< For all its Workloads. Zero for none.

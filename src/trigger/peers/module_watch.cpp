@@ -340,32 +340,22 @@ void ModuleWatch::note_retold(const ReadoutState& readout, const LinkProgress& l
   }
 }
 
-std::vector<Gap> ModuleWatch::gaps_for_repeats(const ModuleList& modules, SampleRange samples) const {
+std::vector<Gap> ModuleWatch::gaps_for_repeats(const ModuleList& modules, SampleRange samples,
+                                               const RangeSet<LinkId>& left_out) const {
   if (!repeated_.overlaps(samples)) {
     return {};
   }
   for (const ModuleId module : modules) {
     for (const Part& part : modules_[module.value].parts) {
+      const RangeSet<LinkId> links = part.links - left_out;
       for (const SampleRange range : readouts_[part.readout].last.repeated) {
-        if (const SampleRange both = range & samples; !both.empty()) {
-          return {Gap{part.links.ranges.front().begin, {both.begin, both.begin + 1}, GapReason::link_gap}};
+        if (const SampleRange both = range & samples; !both.empty() && !links.empty()) {
+          return {Gap{links.ranges.front().begin, {both.begin, both.begin + 1}, GapReason::link_gap}};
         }
       }
     }
   }
   return {};
-}
-
-std::vector<uint32_t> ModuleWatch::unheard_nodes_of(const ModuleList& modules) const {
-  std::set<uint32_t> nodes;
-  for (const ModuleId module : modules) {
-    for (const Part& part : modules_[module.value].parts) {
-      if (readouts_[part.readout].is_unheard()) {
-        nodes.insert(part.readout);
-      }
-    }
-  }
-  return {nodes.begin(), nodes.end()};
 }
 
 void ModuleWatch::note_wrong_clock(WrongClock wrong) {

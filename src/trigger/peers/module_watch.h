@@ -31,9 +31,6 @@ struct ReadoutState {
   bool is_cut_off = false;
   WorkVerdict work;
   Duration lead{};  ///< Its clock less detector time. Zero if they agree.
-
-  /// Whether its first answer is still waited for.
-  bool is_unheard() const { return answers == 0 && !is_out; }
 };
 
 /// The node's entries for these links, but for the excluded ones.
@@ -122,9 +119,8 @@ class ModuleWatch {
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   /// For a window with timestamps that a link has used twice, a gap of one sample. An earlier record may have
   /// other samples for them, and two complete records of one window must not differ.
-  std::vector<Gap> gaps_for_repeats(const ModuleList& modules, SampleRange samples) const;
-  /// Ascending.
-  std::vector<uint32_t> unheard_nodes_of(const ModuleList& modules) const;
+  std::vector<Gap> gaps_for_repeats(const ModuleList& modules, SampleRange samples,
+                                    const RangeSet<LinkId>& left_out = {}) const;
   bool is_reachable(ModuleId id) const;
   /// The links that lose samples to a wrong clock, or have a shorter buffer for it, by module.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }

@@ -18,7 +18,8 @@ ReadoutRoutes::ReadoutRoutes(World& world, const Config& config, const BuilderWa
       builders_(builders),
       claims_(claims),
       nodes_(config.nodes_of(Role::readout)),
-      routes_(nodes_.size()) {
+      routes_(nodes_.size()),
+      passes_(config) {
   for (const Node& node : nodes_) {
     routes_[node.index].builder = node.index;  // So that a wide cut does not load one builder.
   }
@@ -29,6 +30,7 @@ Keep ReadoutRoutes::next_keep(uint32_t readout) {
   keep.lead = routes_[readout].lead;
   keep.recorded = recorded_;
   keep.recorded.times.remove({recorded_ends_[readout], end_of_time});
+  passes_.complete(readout, keep);
   if (routes_[readout].answered == 0) {
     const auto rival = rivals_.find(readout);
     keep.overrules = rival != rivals_.end() && rival->second.is_overruled ? rival->second.rank : KeepRank{};
@@ -123,6 +125,7 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
     return std::nullopt;
   }
   route.answered = kept.serial;
+  passes_.on_kept(readout, kept, world_.now());
   rivals_.erase(readout);
   route.unanswered_since = never;
   if (!came_via_builder) {

@@ -7,6 +7,7 @@
 #include "format/readout_messages.h"
 #include "trigger/peers/builder_watch.h"
 #include "trigger/peers/claim_book.h"
+#include "trigger/peers/pass_watch.h"
 
 namespace pluck {
 
@@ -23,6 +24,7 @@ class ReadoutRoutes {
     recorded_ = recorded;
     recorded_ends_ = ends;
   }
+  PassWatch& passes() { return passes_; }
   /// False if no route is free, and so no Keep went out.
   bool send_keep(uint32_t readout);
 
@@ -81,6 +83,7 @@ class ReadoutRoutes {
   std::span<const Node> nodes_;
   std::vector<Route> routes_;
   std::map<uint32_t, Rival> rivals_;  ///< By readout node.
+  PassWatch passes_;
   Recorded recorded_;
   std::vector<DetectorTime> recorded_ends_;
   std::map<uint32_t, Rival> asked_about_;  ///< The rivals when etcd was asked, until it answers.

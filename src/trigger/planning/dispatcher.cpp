@@ -60,10 +60,12 @@ void note_failure_at(uint32_t builder, Order& order) {
 }  // namespace
 
 Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block,
-                       LagWatch& lags, DeliveryWatch& deliveries, std::function<void(Job&)> complete_job)
+                       LagWatch& lags, DeliveryWatch& deliveries, PassWatch& passes,
+                       std::function<void(Job&)> complete_job)
     : world_(world),
       watch_(watch),
       deliveries_(deliveries),
+      passes_(passes),
       complete_job_(std::move(complete_job)),
       detector_(config.detector),
       groups_(config),
@@ -182,6 +184,7 @@ void Dispatcher::review(Budget& budget) {
   take_long_reports(budget);
   relief_.review(now);
   deliveries_.review(now);
+  passes_.review(std::bind_front(&Dispatcher::has_job_from, this));
   if (deliveries_.has_given_up_any()) {
     abandon_given_up(now);
   }
@@ -213,6 +216,14 @@ void Dispatcher::review(Budget& budget) {
   };
   while (due_retries_.take_due(now, retry)) {
   }
+}
+
+bool Dispatcher::has_job_from(uint32_t readout, Instant latest) const {
+  return std::ranges::any_of(open_, [&](const auto& entry) {
+    const Open& open = entry.second;
+    return open.first_sent <= latest &&
+           std::ranges::binary_search(groups_[open.order.group].readouts, readout);
+  });
 }
 
 /// Time counts only once others have shown that nothing holds up all builders.
@@ -267,7 +278,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   }
   budget.spend(work_per_job + job.wanted.size());
   complete_job_(job);
-  if (!std::exchange(open.was_sent, true) &&
+  if (std::exchange(open.first_sent, std::min(open.first_sent, world_.now())) == never &&
       !retries_.leave_out_links_behind(open.order, deliveries_.spare(open.order, world_.now()))) {
     budget.spend(work_on_links(open.order));
     unsent_.push_back({open.order.task});
@@ -355,6 +366,7 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   if (queues_[order.group][order.job.job_class].waiting.empty()) {
     relief_.count_batch(groups_[order.group], report.parts, world_.now());
   }
+  passes_.on_report(order.job, report.parts);
   Progress progress{order.task};
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {

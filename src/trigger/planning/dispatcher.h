@@ -10,6 +10,7 @@
 
 #include "core/groups.h"
 #include "trigger/peers/builder_watch.h"
+#include "trigger/peers/pass_watch.h"
 #include "trigger/planning/catch_up_queue.h"
 #include "trigger/planning/delivery_watch.h"
 #include "trigger/planning/relief.h"
@@ -28,7 +29,7 @@ class Dispatcher {
  public:
   /// `complete_job` adds what is known only when a job goes out.
   Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block, LagWatch& lags,
-             DeliveryWatch& deliveries, std::function<void(Job&)> complete_job);
+             DeliveryWatch& deliveries, PassWatch& passes, std::function<void(Job&)> complete_job);
 
   void submit(Order order);
   /// What the report adds to its task. Nothing if an earlier report has counted, or if it has deferred
@@ -53,8 +54,8 @@ class Dispatcher {
  private:
   struct Open {
     Order order;
-    Instant since;          ///< Its age counts from then, and the oldest job goes first.
-    bool was_sent = false;  ///< From then on its links stay the same, since any attempt may report.
+    Instant since;               ///< Its age counts from then, and the oldest job goes first.
+    Instant first_sent = never;  ///< From then on its links stay the same, since any attempt may report.
     std::optional<uint32_t> builder;
     Instant assigned_at;
   };
@@ -95,10 +96,12 @@ class Dispatcher {
   void take_back(uint32_t builder);
   bool is_stuck(Builder& builder, Instant now) const;
   void note_failure(uint32_t builder);
+  bool has_job_from(uint32_t readout, Instant latest) const;
 
   World& world_;
   BuilderWatch& watch_;
   DeliveryWatch& deliveries_;
+  PassWatch& passes_;
   std::function<void(Job&)> complete_job_;
   Geometry detector_;
   ReadoutGroups groups_;

@@ -70,12 +70,25 @@ void LeftPacks::step() {
 }
 
 /// A timestamp names a sample only if its link has used it once, which only its readout node can tell.
+/// That knows nothing of a pack which is older than its rings.
+RangeSet<LinkId> LeftPacks::links_of_one_pass(const StoredPart& part) const {
+  const Config& config = context_.config;
+  const std::span<const ReadoutState> readouts = readouts_.modules().readouts();
+  RangeSet<LinkId> links;
+  for (const LinkRange range : part.links.ranges) {
+    for (LinkId link = range.begin; link < range.end && link.value < config.detector.links(); ++link) {
+      const ReadoutState& readout = readouts[deal(link, config.detector, config.layout, readouts.size())];
+      if (readout.last.served && readout.last.reuses == 0 &&
+          readout.answered_at - readout.last.served->size() <= asked_at_ - part.age) {
+        links.add({link, link + 1});
+      }
+    }
+  }
+  return links;
+}
+
 void LeftPacks::begin_use() {
   state_ = State::in_use;
-  const RangeSet<LinkId> known_links = readouts_.links_of([this](uint32_t node) {
-    const ReadoutState& readout = readouts_.modules().readouts()[node];
-    return readout.answers > 0 && readout.last.reuses == 0;
-  });
   if (!parts_.empty()) {
     spdlog::info("room is short, so records may name {} packs of earlier leaders", parts_.size());
   }
@@ -83,7 +96,7 @@ void LeftPacks::begin_use() {
   const auto index = std::make_shared<LeftPackIndex>(config.detector);
   for (StoredPart& part : std::exchange(parts_, {})) {
     if (part.age >= 0ns && part.age <= std::chrono::years{1}) {
-      part.links = part.links & known_links;
+      part.links = links_of_one_pass(part);
       stored_since_ = std::min(stored_since_, asked_at_ - part.age);
       // A pack that is older than its samples has them from before the clocks were set back.
       const DetectorTime latest = readouts_.detector_now() - part.age + config.buffer;

@@ -42,6 +42,7 @@ class LeftPacks {
   enum class State : uint8_t { none, gathering, in_use };
 
   bool has_all_answers() const;
+  RangeSet<LinkId> links_of_one_pass(const StoredPart& part) const;
   void begin_use();
 
   TriggerContext context_;

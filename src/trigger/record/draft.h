@@ -13,7 +13,6 @@ struct Draft {
   enum class Awaits : uint8_t {
     samples,         ///< Of `links`, or of all.
     returned_links,  ///< It lists `links` as unreachable, but their node is back (R4).
-    nodes_word,      ///< Whether its timestamps were used twice (R2).
     second_fetch,    ///< A node with one of its packs has come into doubt (B2).
     mending,         ///< The same, but the PackMender is tried first.
     absent_node,     ///< It lacks only `links`, and a node of those has promised its samples (R4).

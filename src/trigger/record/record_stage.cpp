@@ -79,7 +79,7 @@ void RecordStage::on_piece(Trigger& trigger, RecordPiece&& piece) {
     // would have gaps that an earlier fetch lacks.
     if (earlier == fetching_.end() && nodes_back(missing).empty() && nodes_that_owe(id, missing).empty() &&
         !mender_.is_in_doubt(packs, trigger.packs_since)) {
-      log_.append_interim(id, packs, std::move(missing), awaited);
+      log_interim(trigger, packs, std::move(missing), awaited);
     }
     return;
   }
@@ -127,13 +127,6 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   }
   if (draft.first != nullptr) {
     draft.end_second_fetch();
-  }
-  // A node whose clock is before a recorded time reports that as repeated, but only once it has answered.
-  const Trigger& trigger = *unsaved_.find(draft.id);
-  if (draft.missing.empty() && recorded_.overlaps_inherited(trigger.window) &&
-      !sources_.readouts.modules().unheard_nodes_of(trigger.modules).empty()) {
-    budget_.spend_on_trigger(trigger.modules.size());
-    return Awaits::nodes_word;
   }
   // A pack may be seconds old by now. To fetch its samples again is quickest, but takes room.
   if (!was_mending && !draft.is_second && mender_.is_in_doubt(draft.packs, draft.packs_since)) {
@@ -245,9 +238,26 @@ void RecordStage::park(Draft&& draft, bool is_new) {
     std::ranges::copy_if(draft.missing, std::back_inserter(others), [&](const Gap& gap) {
       return !gap.range.empty() && !draft.links->contains(gap.link);
     });
-    log_.append_interim(draft.id, draft.packs, std::move(others), draft.links);
+    log_interim(*unsaved_.find(draft.id), draft.packs, std::move(others), draft.links);
   }
   parked_.add(std::move(draft), std::move(nodes));
+}
+
+/// The next leader may finish it without a word from the nodes that it has samples of (R2).
+void RecordStage::log_interim(const Trigger& trigger, const KeptPacks& packs, std::vector<Gap> missing,
+                              const SharedLinks& awaited) {
+  const ModuleWatch& modules = sources_.readouts.modules();
+  if (missing.empty()) {
+    missing = modules.gaps_for_repeats(trigger.modules, trigger.samples, *awaited);
+    recorded_.add_passed(trigger, modules.readouts());
+  }
+  log_.append_interim(trigger.id, packs, std::move(missing), awaited);
+}
+
+void RecordStage::note_inherited_interim(const Trigger& trigger) {
+  if (const Draft& draft = fetching_.at(trigger.id); draft.missing.empty() && !trigger.samples.empty()) {
+    recorded_.add_interim(trigger, *draft.links);
+  }
 }
 
 void RecordStage::log(Draft&& draft) {

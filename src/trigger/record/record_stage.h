@@ -42,6 +42,8 @@ class RecordStage {
 
   /// Null unless an earlier leader has logged an interim record of the trigger. Only these links are fetched.
   SharedLinks awaited_links(TriggerId id) const;
+  /// Call it for each such trigger before the first Keep.
+  void note_inherited_interim(const Trigger& trigger);
   /// Trigger::packs_since for an earlier leader's packs of a window that began then.
   Instant inherited_packs_since(DetectorTime begin) const;
   /// For a record that an earlier leader has committed.
@@ -90,6 +92,8 @@ class RecordStage {
   void fetch(Draft&& draft);
   /// One that is new gets an interim record, since any earlier one may await further nodes.
   void park(Draft&& draft, bool is_new);
+  void log_interim(const Trigger& trigger, const KeptPacks& packs, std::vector<Gap> missing,
+                   const SharedLinks& awaited);
   void log(Draft&& draft);
   void await_commit(Draft&& draft);
   /// True if it has, and more are left.

@@ -6,7 +6,7 @@ namespace {
 /// Each window counts as recorded from this long before its beginning, so that those of a steady run make one
 /// range. Its end is exact: with right clocks no recorded time lies ahead.
 constexpr Duration run_up = 1s;
-/// Rings pass over recorded times that end less than this beyond their beginning.
+/// The log may put a module's end this much too late. No host gets new rings as quickly.
 constexpr Duration tolerance = 100ms;
 
 DetectorTime end_of(const RangeSet<DetectorTime>& times) {
@@ -16,13 +16,12 @@ DetectorTime end_of(const RangeSet<DetectorTime>& times) {
 }  // namespace
 
 RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
-    : nodes_(config.nodes_of(Role::readout).size()), sets_(config) {
+    : config_(config), sets_(config), interim_ends_(config.nodes_of(Role::readout).size()) {
   for (const TimeRange range : inherited.recorded.ranges) {
-    inherited_.add(range & TimeRange{{}, end_of_time});
+    all_.times.add(range & TimeRange{{}, end_of_time});
   }
-  inherited_.coarsen(max_recorded_ranges);
-  all_.times = inherited_;
-  const DetectorTime end = end_of(inherited_);
+  all_.times.coarsen(max_recorded_ranges);
+  const DetectorTime end = inherited_end_ = end_of(all_.times);
   ends_.assign(sets_.of_module.size(), end);
   for (const auto [module, length] : inherited.recorded_lags) {
     if (module.value < ends_.size()) {
@@ -33,11 +32,42 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
 
 void RecordedTimes::add(const Trigger& trigger) {
   PLUCK_CHECK(trigger.modules.empty() || trigger.modules.back().value < ends_.size());
-  all_.times.add({trigger.window.begin - run_up, trigger.window.end});
-  all_.times.coarsen(max_recorded_ranges);
+  add_window(trigger.window);
   for (const ModuleId module : trigger.modules) {
     ends_[module.value] = std::max(ends_[module.value], trigger.window.end);
   }
+}
+
+void RecordedTimes::add_passed(const Trigger& trigger, std::span<const ReadoutState> readouts) {
+  for (const ModuleId module : trigger.modules) {
+    TimeRange passed = trigger.window;
+    for (const uint32_t node : sets_.nodes[sets_.of_module.at(module.value)]) {
+      const Kept& last = readouts[node].last;
+      passed.end = std::min(passed.end, last.has_shut_rings ? DetectorTime{} : last.clock);
+    }
+    if (!passed.empty()) {
+      add_window(passed);
+      ends_[module.value] = std::max(ends_[module.value], passed.end);
+    }
+  }
+}
+
+void RecordedTimes::add_interim(const Trigger& trigger, const RangeSet<LinkId>& awaited) {
+  add_window(trigger.window);
+  for (const ModuleId module : trigger.modules) {
+    const LinkRange links = config_.detector.links_of(module);
+    for (LinkId link = links.begin; link < links.end; ++link) {
+      if (!awaited.contains(link)) {
+        DetectorTime& end = interim_ends_[deal(link, config_.detector, config_.layout, interim_ends_.size())];
+        end = std::max(end, trigger.window.end);
+      }
+    }
+  }
+}
+
+void RecordedTimes::add_window(TimeRange window) {
+  all_.times.add({window.begin - run_up, window.end});
+  all_.times.coarsen(max_recorded_ranges);
 }
 
 std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
@@ -46,7 +76,7 @@ std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
     DetectorTime& end = by_set[sets_.of_module[module]];
     end = std::max(end, ends_[module]);
   }
-  std::vector<DetectorTime> ends(nodes_);
+  std::vector<DetectorTime> ends = interim_ends_;
   for (size_t set = 0; set < by_set.size(); ++set) {
     for (const uint32_t readout : sets_.nodes[set]) {
       ends[readout] = std::max(ends[readout], by_set[set]);
@@ -55,17 +85,17 @@ std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
   return ends;
 }
 
-/// Rings that have had no Keep began after their node's last answer.
+/// Rings that are shut have said so, or began after their node's last answer.
 std::vector<RecordedLag> RecordedTimes::lags(std::span<const ReadoutState> readouts) const {
   const DetectorTime end = end_of(all_.times);
   const auto may_have_such_rings = [&](uint32_t readout) {
-    return readouts[readout].last.clock + tolerance < end;
+    return readouts[readout].last.has_shut_rings || readouts[readout].last.clock + tolerance < end;
   };
   std::vector<RecordedLag> lags;
   for (ModuleId module; module.value < ends_.size(); ++module) {
     const DetectorTime own = ends_[module.value];
     // An inherited end may have had the tolerance already.
-    const Duration allowed = own > end_of(inherited_) ? tolerance : 0ns;
+    const Duration allowed = own > inherited_end_ ? tolerance : 0ns;
     if (own + allowed < end &&
         std::ranges::any_of(sets_.nodes[sets_.of_module[module.value]], may_have_such_rings)) {
       lags.push_back({module, end - own});

@@ -12,7 +12,7 @@ namespace pluck {
 /// Rings know which timestamps they have used, but not those of the rings before them. So the log's state has
 /// the times of all complete records, and each Keep passes them on (R2).
 ///
-/// Rings that have had no Keep take all that lies beyond their beginning for the work of earlier rings. They
+/// Rings that are still shut take all of those for the work of earlier rings. They
 /// may have been there while other modules' records were saved, so a node is told only of the times up to its
 /// own modules' last record.
 class RecordedTimes {
@@ -21,20 +21,26 @@ class RecordedTimes {
 
   /// The trigger's record is complete.
   void add(const Trigger& trigger);
+  /// Its record may yet be complete, with whatever its nodes' clocks have passed so far.
+  void add_passed(const Trigger& trigger, std::span<const ReadoutState> readouts);
+  /// The same with all samples of the links that are not awaited. It does not go into the lags.
+  void add_interim(const Trigger& trigger, const RangeSet<LinkId>& awaited);
 
   const Recorded& all() const { return all_; }
-  bool overlaps_inherited(TimeRange window) const { return inherited_.overlaps(window); }
-  /// By readout node: no complete record of its modules ends later.
+  /// By readout node: no such record has a later sample of it.
   std::vector<DetectorTime> ends_by_node() const;
   /// For the log's state. It leaves out the modules that no rings could be misled about.
   std::vector<RecordedLag> lags(std::span<const ReadoutState> readouts) const;
 
  private:
-  size_t nodes_;
+  void add_window(TimeRange window);
+
+  const Config& config_;
   NodeSets sets_;
-  RangeSet<DetectorTime> inherited_;
+  DetectorTime inherited_end_;
   Recorded all_;
-  std::vector<DetectorTime> ends_;  ///< By module.
+  std::vector<DetectorTime> ends_;          ///< By module.
+  std::vector<DetectorTime> interim_ends_;  ///< By readout node.
 };
 
 }  // namespace pluck

@@ -29,6 +29,7 @@ class Keeper {
   void take(ShardOrders& orders, Budget& budget);
   /// The trigger must not be released.
   const Entry& entry_of(TriggerId id) const { return entries_.at(id); }
+  PassWatch& passes() { return routes_.passes(); }
   LagWatch& lags() { return lags_; }
   DeliveryWatch& deliveries() { return deliveries_; }
 

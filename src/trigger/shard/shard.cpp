@@ -14,7 +14,7 @@ Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const S
       builders_(builders.nodes()),
       epoch_(epoch),
       keeper_(world, config, builders, block, epoch),
-      dispatcher_(world, config, builders, block, keeper_.lags(), keeper_.deliveries(),
+      dispatcher_(world, config, builders, block, keeper_.lags(), keeper_.deliveries(), keeper_.passes(),
                   std::bind_front(&Shard::complete, this)),
       planner_(world, config, block, dispatcher_, budget_, has_own_thread) {}
 

@@ -1,6 +1,4 @@
 // Links that follow their host's clock back, and decisions that no clock of the cluster fits.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -98,7 +96,6 @@ TEST_P(Scenario, AStepThatIsOverBeforeNewRingsHaveAKeepIsKnownToo) {
   expect_second_pass(answered(second), trial);
 }
 
-/// It is expected to fail.
 TEST_P(Scenario, RingsThatBeginJustBeforeTheEndOfTheLastRecordKnowIt) {
   Trial& trial = begin(small_config({.readouts = 1}));
   const DetectorTime first = save_a_window(trial, decision());
@@ -107,7 +104,7 @@ TEST_P(Scenario, RingsThatBeginJustBeforeTheEndOfTheLastRecordKnowIt) {
   set_back_readout_host(trial, trial.loop.clock() - first + 300ms + 30ms);
   trial.run_for(1s);
   const Attempt& second = answered(trial.submit(decision(AllModules{}, first - trial.loop.clock())));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second.complete, false) << "bug 500: the step goes unseen", "bug 500");
+  expect_second_pass(second, trial);
 }
 
 TEST_P(Scenario, ANewLeaderSavesNoRepeatedTimeBeforeItHasHeardTheNode) {

@@ -82,6 +82,7 @@ TEST_F(LinkDoubts, AReplayBlamesNoClock) {
 TEST(LaggingLink, RecordedTimesThatItBringsToNewRingsCountAsRepeated) {
   ReadoutRig rig(real_links());
   rig.silent = {0};
+  rig.layout.is_open.in(rig.memory).front() = 0;
   const auto repeated = [&](SampleRange recorded) {
     Keep keep = rig.next_keep({});
     keep.recorded.times.add(

@@ -27,6 +27,7 @@ struct LinkClockTest : testing::Test, HeapRings, PacedBoard {
     run_until(end);
   }
   void trust() {
+    layout.clocks.in(memory).front().vouched_offset = ring(0).health().dropped_count_offset.load();
     layout.clocks.in(memory).front().trust_until = (host_at(sent).steady + 1s).time_since_epoch().count();
   }
 };
@@ -161,6 +162,16 @@ TEST_F(LinkClockTest, AnOperatorMayTrustAStepOnce) {
   EXPECT_EQ(kept(), (Spans{{192, 1000}, {5192, 5400}}));
 }
 
+TEST_F(LinkClockTest, TrustIsOnlyForTheOffsetThatWasShown) {
+  run_until(1000);
+  run_with(-300, 2000);
+  trust();
+  run_until(2096);
+  run_with(-600, 2496);
+  run_with(2000, 2896);
+  EXPECT_EQ(kept(), (Spans{{192, 1000}}));
+}
+
 TEST_F(LinkClockTest, AnOperatorMayTrustACountThatHasBegunAgain) {
   run_until(2000);
   booted = sent;
@@ -173,6 +184,7 @@ TEST_F(LinkClockTest, AnOperatorMayTrustACountThatHasBegunAgain) {
 
 TEST_F(LinkClockTest, TrustIsNotKeptForALaterTime) {
   run_until(1000);
+  run_with(-400, 1100);
   trust();
   sent = 3000;
   run_with(-400, 4000);
@@ -180,6 +192,7 @@ TEST_F(LinkClockTest, TrustIsNotKeptForALaterTime) {
 }
 
 TEST_F(LinkClockTest, TrustDoesNotReachBeyondTheBuffer) {
+  run_with(9000, 100);
   trust();
   run_with(9000, 1000);
   EXPECT_EQ(kept(), Spans{});
