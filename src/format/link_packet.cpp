@@ -66,6 +66,13 @@ std::optional<LinkPacket> parse_link_packet(ByteView datagram, const Geometry& g
                     .samples = datagram.subspan(sizeof *header, sample_bytes)};
 }
 
+std::optional<size_t> length_of_joined(ByteView bytes, const Geometry& geometry) {
+  const std::optional<LinkPacketHeader> header = header_of(bytes);
+  const size_t length = header ? link_packet_overhead + header->samples * geometry.sample_bytes() : SIZE_MAX;
+  return length < bytes.size() && parse_link_packet(bytes.first(length), geometry) ? std::optional(length)
+                                                                                   : std::nullopt;
+}
+
 void seal_link_packet(std::span<std::byte> datagram, const Geometry& geometry, const LinkPacket& packet) {
   PLUCK_CHECK(datagram.size() == link_packet_overhead + packet.range.size() * geometry.sample_bytes());
   const LinkPacketHeader header{.channels = static_cast<uint16_t>(geometry.channels),

@@ -50,6 +50,8 @@ struct LinkPacket {
 
 /// Nothing, if the datagram is damaged, is of another version, or does not fit the detector.
 std::optional<LinkPacket> parse_link_packet(ByteView datagram, const Geometry& geometry);
+/// The length of the packets, if these bytes are several that are joined, and the first is sound.
+std::optional<size_t> length_of_joined(ByteView bytes, const Geometry& geometry);
 /// The link that a datagram of any version names, even if it is damaged.
 std::optional<LinkId> link_named_in(ByteView datagram);
 /// Whether it is an undamaged packet of version 1 or 2.

@@ -23,12 +23,15 @@ PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index
     : ring_(layout, memory, index),
       writer_(layout, memory, index, holds),
       patience_(patience),
-      max_held_bytes_(bytes_in(layout.geometry, 3 * patience) + spare_bytes),
+      usual_held_bytes_(bytes_in(layout.geometry, 3 * patience) + spare_bytes),
+      max_held_bytes_(usual_held_bytes_ + layout.slots * (layout.frame_bytes + bookkeeping_bytes)),
       scratch_(layout.frame_bytes) {}
 
 void PacketSorter::add(const LinkPacket& packet, HostTime now, Duration queued) {
-  const LinkClock::Verdict verdict =
-      writer_.screen(packet.range, packet.count, now, queued, [&] { release(now, never); });
+  const LinkClock::Verdict verdict = writer_.screen(packet.range, packet.count, now, queued, [&] {
+    release(now, never);
+    left_out_.clear();
+  });
   if (verdict == LinkClock::Verdict::repeated) {
     compare_with_ring(packet.range.begin, packet.samples, now.steady);
   }
@@ -38,7 +41,7 @@ void PacketSorter::add(const LinkPacket& packet, HostTime now, Duration queued) 
   if (packet.range.begin <= writer_.next()) {
     put(packet.range.begin, packet.samples, now);
   } else {
-    hold(packet, now);
+    hold(packet, now, now.steady - queued);
   }
   release(now, Instant::min());
 }
@@ -55,10 +58,11 @@ void PacketSorter::change_sender(const LinkPacket& first, bool is_same_board, Ho
   }
 }
 
-void PacketSorter::hold(const LinkPacket& packet, HostTime now) {
+void PacketSorter::hold(const LinkPacket& packet, HostTime now, Instant arrived) {
   const size_t before = held_.size();
   Held& held =
-      held_.try_emplace(held_.end(), packet.range.begin, now.steady, std::pmr::string(&pool_))->second;
+      held_.try_emplace(held_.end(), packet.range.begin, now.steady, arrived, std::pmr::string(&pool_))
+          ->second;
   if (held_.size() == before) {
     compare(packet.samples, held.samples(), now.steady);
     health()[LinkCount::samples_repeated].add(std::min(held.bytes.size(), packet.samples.size()) /
@@ -71,7 +75,9 @@ void PacketSorter::hold(const LinkPacket& packet, HostTime now) {
     held.bytes.append(reinterpret_cast<const char*>(more.data()), more.size());
     held_bytes_ += more.size();
   }
-  while (held_bytes_ > max_held_bytes_) {
+  // A thread that is behind never finds its queue empty, and so never calls expire().
+  while (held_bytes_ > max_held_bytes_ ||
+         (held_bytes_ > usual_held_bytes_ && held_.begin()->second.arrived <= arrived - patience_)) {
     release_first(now);
   }
 }
@@ -80,18 +86,32 @@ void PacketSorter::put(SampleIndex first, ByteView samples, HostTime now) {
   if (first < writer_.next()) {
     compare_with_ring(first, samples, now.steady);
   }
-  // Any packet may be the other board's. Those that follow a gap are written, or the contest could not be
-  // seen.
-  if (now.steady < contested_until_ && writer_.next() > SampleIndex{0} && ring_.has(writer_.next() - 1)) {
-    writer_.break_stream();
+  if (now.steady < contested_until_) {
+    leave_out(first, samples, now);
+  } else {
+    writer_.put(first, samples, now);
   }
-  writer_.put(first, samples, now);
+}
+
+/// It may be the other board's. One sample is remembered, or the contest could no longer be seen.
+void PacketSorter::leave_out(SampleIndex first, ByteView samples, HostTime now) {
+  const uint64_t each = ring_.sample_bytes();
+  const SampleIndex end = first + static_cast<int64_t>(samples.size() / each);
+  left_out_.try_emplace(end - 1, checksum(samples.last(each)));
+  left_out_.erase(left_out_.begin(), left_out_.lower_bound(end - ring_.slots() * frame_samples));
+  writer_.leave_out({first, end}, now);
 }
 
 /// It looks at the last frame that has been passed, since the gap of a contradiction lies before that.
 void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples, Instant now) {
   const uint64_t each = ring_.sample_bytes();
   const SampleIndex end = std::min(writer_.next(), first + static_cast<int64_t>(samples.size() / each));
+  if (const auto known = left_out_.lower_bound(first); known != left_out_.end() && known->first < end) {
+    if (checksum(samples.subspan((known->first - first) * each, each)) != known->second) {
+      note_contradiction(end - first, now);
+    }
+    return;
+  }
   for (SampleRange part{std::max(first, start_of_frame(end - 1)), end}; !part.empty(); ++part.begin) {
     if (const int64_t known = ring_.copy(part, scratch_.data()); known > 0) {
       compare(samples.subspan((part.begin - first) * each), std::span(scratch_).first(known * each), now);
@@ -100,17 +120,21 @@ void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples, Instan
   }
 }
 
-/// Other values for the same count show two boards that cannot be told apart. Each such packet leaves a gap,
-/// and from the second on no two packets adjoin, so that records which mix the boards are not complete.
 void PacketSorter::compare(ByteView samples, ByteView known, Instant now) {
   if (const size_t both = std::min(known.size(), samples.size());
       std::memcmp(known.data(), samples.data(), both) != 0) {
-    health()[LinkCount::samples_misstamped].add(both / ring_.sample_bytes());
-    if (now < std::exchange(contradicted_until_, now + contest_memory)) {
-      contested_until_ = contradicted_until_;
-    }
-    writer_.break_stream();
+    note_contradiction(both / ring_.sample_bytes(), now);
   }
+}
+
+/// Other values for the same count show two boards that cannot be told apart. Each such packet leaves a gap,
+/// and from the second on nothing is written, until they have not contradicted each other for a while (R5).
+void PacketSorter::note_contradiction(uint64_t samples, Instant now) {
+  health()[LinkCount::samples_misstamped].add(samples);
+  if (now < std::exchange(contradicted_until_, now + contest_memory)) {
+    contested_until_ = contradicted_until_;
+  }
+  writer_.break_stream();
 }
 
 /// Writes the packets that follow without a hole, or that have been held since `held_by`.

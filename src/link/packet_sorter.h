@@ -5,6 +5,8 @@
 // records may already list it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <memory_resource>
 #include <string>
@@ -32,29 +34,35 @@ class PacketSorter {
  private:
   struct Held {
     Instant since;
+    Instant arrived;         ///< In the kernel.
     std::pmr::string bytes;  ///< A pmr::vector would be filled a byte at a time.
 
     ByteView samples() const { return std::as_bytes(std::span(bytes)); }
   };
 
-  void hold(const LinkPacket& packet, HostTime now);
+  void hold(const LinkPacket& packet, HostTime now, Instant arrived);
   void put(SampleIndex first, ByteView samples, HostTime now);
+  void leave_out(SampleIndex first, ByteView samples, HostTime now);
   void compare_with_ring(SampleIndex first, ByteView samples, Instant now);
   void compare(ByteView samples, ByteView known, Instant now);
+  void note_contradiction(uint64_t samples, Instant now);
   void release(HostTime now, Instant held_by);
   void release_first(HostTime now);
 
   Ring ring_;
   RingWriter writer_;
   Duration patience_;
-  uint64_t max_held_bytes_;
+  uint64_t usual_held_bytes_;
+  uint64_t max_held_bytes_;  ///< In a burst.
   /// After a loss every packet is held for a while, and the links' threads would queue for the process's
   /// heap.
   std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
   std::pmr::map<SampleIndex, Held> held_{&pool_};  ///< By their first sample. All have the trusted offset.
   uint64_t held_bytes_ = 0;
-  Instant contradicted_until_;      ///< For a while after each contradiction,
-  Instant contested_until_;         ///< and after each that comes in that while.
+  Instant contradicted_until_;  ///< For a while after each contradiction,
+  Instant contested_until_;     ///< and after each that comes in that while.
+  absl::btree_map<SampleIndex, Checksum>
+      left_out_;                    ///< Of the trusted offset, as far back as the ring reaches.
   std::vector<std::byte> scratch_;  ///< One frame.
 };
 

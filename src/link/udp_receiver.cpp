@@ -95,7 +95,12 @@ void UdpReceiver::receive(Range<size_t> threads, const GoOn& go_on) {
 bool UdpReceiver::receive_batch(size_t socket, ReceiveBatch& batch) {
   const std::span<const Datagrams> entries = batch.receive(port_.sockets[socket]);
   const HostTime now = HostTime::now();
-  for (const Datagrams& entry : entries) {
+  for (Datagrams entry : entries) {
+    // Linux tells the length of joined packets only while joining is allowed, though some may still be
+    // queued.
+    if (!is_joining_) {
+      entry.each = length_of_joined(entry.bytes, config_.detector).value_or(entry.each);
+    }
     if (intake_.take(entry, now) && is_joining_.exchange(false)) {
       spdlog::info("{} sends several links from one port, so packets are now received one by one",
                    name_of(entry.source));

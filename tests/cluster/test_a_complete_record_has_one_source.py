@@ -9,7 +9,6 @@ from checker.detector import MS, SECOND
 from harness import processes
 from harness.boards import FRAME, UDP, Board, packet
 from harness.client import window
-from harness.known_bugs import TRIES, known_bug, open_bug
 from harness.waiting import now, sleep_until
 from test_sound_packets_become_part_of_the_record import wait_for_a_complete_record
 from test_two_passes import ONE_LINK, Link, Source, save, values_in
@@ -55,47 +54,41 @@ def start_run(cluster):
     wait_for_a_complete_record(cluster)
 
 
-@open_bug(924, "pieces of an incomplete record are shared across a reboot")
 def test_no_complete_record_is_spliced_from_before_and_after_a_reboot(configured, cleanup):
-    for _ in range(TRIES):
-        cluster = configured(detector=dataclasses.replace(DETECTOR, modules=3), readouts=3, settings=UDP)
-        host = FirstHost(cluster, cleanup)
-        lossy = cleanup.enter_context(Board(cluster, lambda first: [frame_of(1, first, 1)], readout=1))
-        cleanup.enter_context(Board(cluster, lambda first: [frame_of(1, first, 2)], readout=2))
-        start_run(cluster)
-        lossy.packets = lambda first: [frame_of(1, first, 1)] * (first // FRAME % 4 != 0)
-        begin = now() + 4 * SECOND  # The step must not reach back to a complete record.
-        save(cluster, "incomplete", begin, begin + 100 * MS, modules=[0, 1])
-        host.switch_off()
-        step = host.go_back_to(begin - 3 * SECOND)
-        host.boot()
-        sleep_until(begin + step + 500 * MS)
-        record = save(cluster, "wider", begin - 100 * MS, begin + 200 * MS)
-        with known_bug():
-            assert not record["complete"] or len(values_in(record)) == 1
+    cluster = configured(detector=dataclasses.replace(DETECTOR, modules=3), readouts=3, settings=UDP)
+    host = FirstHost(cluster, cleanup)
+    lossy = cleanup.enter_context(Board(cluster, lambda first: [frame_of(1, first, 1)], readout=1))
+    cleanup.enter_context(Board(cluster, lambda first: [frame_of(1, first, 2)], readout=2))
+    start_run(cluster)
+    lossy.packets = lambda first: [frame_of(1, first, 1)] * (first // FRAME % 4 != 0)
+    begin = now() + 4 * SECOND  # The step must not reach back to a complete record.
+    save(cluster, "incomplete", begin, begin + 100 * MS, modules=[0, 1])
+    host.switch_off()
+    step = host.go_back_to(begin - 3 * SECOND)
+    host.boot()
+    sleep_until(begin + step + 500 * MS)
+    record = save(cluster, "wider", begin - 100 * MS, begin + 200 * MS)
+    assert not record["complete"] or len(values_in(record)) == 1
 
 
-@open_bug(500, "a second pass between two Keeps goes unseen")
 def test_a_step_back_to_earlier_rings_is_known_though_the_readout_process_is_paused(configured, cleanup):
-    for _ in range(TRIES):
-        cluster = configured(detector=DETECTOR, readouts=1, settings=UDP)
-        host = FirstHost(cluster, cleanup)
-        start_run(cluster)
-        begin = now()
-        first = save(cluster, "first", begin, begin + 100 * MS)
-        host.switch_off()
-        time.sleep(2)
-        host.boot()
-        wait_for_new_rings(cluster)
-        resume = cluster.pause("readout-0")
-        step = host.go_back_to(begin - 1500 * MS)
-        sleep_until(begin + step + 1500 * MS)
-        resume()
-        time.sleep(1)
-        cluster.pluck("run", "roll")
-        second = save(cluster, "second", begin, begin + 100 * MS)
-        with known_bug():
-            assert not (first["complete"] and second["complete"]) or values_in(first) == values_in(second)
+    cluster = configured(detector=DETECTOR, readouts=1, settings=UDP)
+    host = FirstHost(cluster, cleanup)
+    start_run(cluster)
+    begin = now()
+    first = save(cluster, "first", begin, begin + 100 * MS)
+    host.switch_off()
+    time.sleep(2)
+    host.boot()
+    wait_for_new_rings(cluster)
+    resume = cluster.pause("readout-0")
+    step = host.go_back_to(begin - 1500 * MS)
+    sleep_until(begin + step + 1500 * MS)
+    resume()
+    time.sleep(1)
+    cluster.pluck("run", "roll")
+    second = save(cluster, "second", begin, begin + 100 * MS)
+    assert not (first["complete"] and second["complete"]) or values_in(first) == values_in(second)
 
 
 def wait_for_new_rings(cluster):
@@ -104,7 +97,6 @@ def wait_for_new_rings(cluster):
     time.sleep(1.5)
 
 
-@open_bug(926, "a window within one packet of a second board is complete")
 def test_no_complete_record_has_a_like_boards_samples_once_the_clash_is_known(running):
     cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
 
@@ -117,5 +109,4 @@ def test_no_complete_record_has_a_like_boards_samples_once_the_clash_is_known(ru
         begins = range(begin := now() + 3 * SECOND, begin + SECOND, 10 * MS)
         cluster.submit(*(window(f"{t}", t, t + MS) for t in begins))
     records = cluster.objects("get", "--run", 1, "--from", begin)
-    with known_bug():
-        assert not [record["key"] for record in records if record["complete"] and values_in(record) != {1}]
+    assert not [record["key"] for record in records if record["complete"] and values_in(record) != {1}]

@@ -6,7 +6,6 @@ from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.boards import BOOTED, FRAME, PROOF_S, SLOW, UDP, Board, frame_at, packet
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_two_passes import save
 
@@ -35,7 +34,6 @@ def test_a_lagging_link_is_waited_for_again_after_a_pause(running):
         assert not gaps(record)
 
 
-@open_bug(921, "joined packets that are queued when joining ends count as damaged")
 def test_queued_packets_outlast_the_first_burst_of_two_links(running):
     cluster = running(detector=dataclasses.replace(ONE_LINK, links_per_module=2), readouts=1, settings=UDP)
     sent = []
@@ -64,11 +62,9 @@ def test_queued_packets_outlast_the_first_burst_of_two_links(running):
         resume()
         begin = sent[0] * SLOW.sample_period_ns
         record = save(cluster, "queued", begin, begin + 300 * MS)
-    with known_bug():
-        assert not gaps(record)
+    assert not gaps(record)
 
 
-@open_bug(922, "overtaken packets do not count towards believing a link")
 def test_a_reboot_costs_no_more_on_a_path_that_reorders(running):
     cluster = running(detector=ONE_LINK, readouts=1, settings=UDP)
 
@@ -83,11 +79,9 @@ def test_a_reboot_costs_no_more_on_a_path_that_reorders(running):
         reboot = frame_at(begin)
         board.packets = lambda first: backwards(first) if first < reboot else backwards(first, 2, reboot)
         record = save(cluster, "reboot", begin, max(begin, now()) + 2 * SECOND)
-    with known_bug():
-        assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns <= 1.5 * PROOF_S * SECOND
+    assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns <= 1.5 * PROOF_S * SECOND
 
 
-@open_bug(923, "a burst makes the sorter give up a hole at once")
 def test_a_packet_may_be_overtaken_within_a_burst(running):
     detector = dataclasses.replace(ONE_LINK, channels=64, buffer_s=10)
     cluster, silence = running(detector=detector, readouts=1, settings=UDP), bytes(2 * 64 * FRAME)
@@ -106,5 +100,4 @@ def test_a_packet_may_be_overtaken_within_a_burst(running):
         eventually(lambda: board.packets is plain, "the burst")
         begin = held[0] * SLOW.sample_period_ns
         record = save(cluster, "burst", begin, begin + 200 * MS)
-    with known_bug():
-        assert not gaps(record)
+    assert not gaps(record)

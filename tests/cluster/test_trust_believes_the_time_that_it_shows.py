@@ -5,7 +5,6 @@ import time
 
 from checker.detector import MS, SECOND
 from harness.boards import FRAME, UDP, Board, packet
-from harness.known_bugs import TRIES, known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually, now
 from test_sound_packets_become_part_of_the_record import wait_for_a_complete_record
 from test_two_passes import ONE_LINK, Link, Source, save, values_in
@@ -17,40 +16,32 @@ def wait_until_link_is(cluster, word):
     eventually(lambda: word in str(cluster.status()["alarms"]), f"the link to be {word}")
 
 
-@open_bug(925, "trust believes any offset that comes within its time")
 def test_a_link_that_returns_with_another_offset_is_not_believed(running, cleanup):
-    for _ in range(TRIES):
-        cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
-        link = Link(cluster, cleanup)
-        wait_for_a_complete_record(cluster)
-        link.source = Source(2, offset=-300 * MS)
-        wait_until_link_is(cluster, "behind")
-        sending, link.packets = link.packets, lambda first: []
-        trust = cluster.spawn("trust", "--link", 0)
-        time.sleep(2)
-        link.source, link.packets = Source(3, offset=2 * SECOND), sending
-        trust.wait(PATIENCE_S)
-        begin = now() + 3 * SECOND
-        record = save(cluster, "after", begin, begin + 100 * MS)
-        with known_bug():
-            assert 3 not in values_in(record)
+    cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
+    link = Link(cluster, cleanup)
+    wait_for_a_complete_record(cluster)
+    link.source = Source(2, offset=-300 * MS)
+    wait_until_link_is(cluster, "behind")
+    sending, link.packets = link.packets, lambda first: []
+    trust = cluster.spawn("trust", "--link", 0)
+    time.sleep(2)
+    link.source, link.packets = Source(3, offset=2 * SECOND), sending
+    trust.wait(PATIENCE_S)
+    begin = now() + 3 * SECOND
+    record = save(cluster, "after", begin, begin + 100 * MS)
+    assert 3 not in values_in(record)
 
 
-@open_bug(928, "trust refuses a link of which only some packets are early")
 def test_a_link_that_has_drifted_to_just_over_the_limit_can_be_trusted(running):
-    for _ in range(TRIES):
-        cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
+    cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
 
-        def ahead_by(frames):
-            """Six frames of 12.8 ms come together, and the last of them is that far ahead."""
-            return lambda first: [
-                packet(0, first + (frames + n) * FRAME, payload=bytes(128)) for n in range(6)
-            ]
+    def ahead_by(frames):
+        """Six frames of 12.8 ms come together, and the last of them is that far ahead."""
+        return lambda first: [packet(0, first + (frames + n) * FRAME, payload=bytes(128)) for n in range(6)]
 
-        with Board(cluster, ahead_by(6), samples=6 * FRAME) as board:
-            wait_for_a_complete_record(cluster)
-            board.packets = ahead_by(11)
-            wait_until_link_is(cluster, "ahead")
-            with known_bug():
-                cluster.pluck("trust", "--link", 0)
-                assert save(cluster, "after", now() + SECOND, now() + 2 * SECOND)["complete"]
+    with Board(cluster, ahead_by(6), samples=6 * FRAME) as board:
+        wait_for_a_complete_record(cluster)
+        board.packets = ahead_by(11)
+        wait_until_link_is(cluster, "ahead")
+        cluster.pluck("trust", "--link", 0)
+        assert save(cluster, "after", now() + SECOND, now() + 2 * SECOND)["complete"]

@@ -120,7 +120,7 @@ TEST_F(SorterTest, NorIsABootBelievedForHavingBeenQueued) {
   EXPECT_EQ(readable(90), Frames{});
 }
 
-TEST_F(SorterTest, WhileTwoBoardsContradictEachOtherNoTwoPacketsAdjoin) {
+TEST_F(SorterTest, WhileTwoBoardsContradictEachOtherNothingIsWritten) {
   add(samples_of(start), LinkId{1});
   add(samples_of(start), LinkId{1});
   for (int64_t frame = 1; frame < 7; ++frame) {
@@ -129,7 +129,18 @@ TEST_F(SorterTest, WhileTwoBoardsContradictEachOtherNoTwoPacketsAdjoin) {
   pass(long_silence);
   add(7);
   add(8);
-  EXPECT_EQ(readable(), (Frames{0, 2, 4, 6, 7, 8}));
+  EXPECT_EQ(readable(), (Frames{0, 7, 8}));
+}
+
+TEST_F(SorterTest, AContestIsSeenToGoOnThoughTheRingHasNothingOfIt) {
+  add(samples_of(start), LinkId{1});
+  add(samples_of(start), LinkId{1});
+  for (int64_t frame = 1; frame < 7; ++frame) {
+    pass(long_silence / 2);
+    add(frame);
+    add(samples_of(start + frame), LinkId{1});
+  }
+  EXPECT_EQ(readable(), (Frames{0}));
 }
 
 TEST_F(SorterTest, WhatIsHeldIsWrittenBeforeANewBootIsBelieved) {
@@ -158,7 +169,7 @@ TEST_F(SorterTest, ARepeatWithOtherValuesIsToldFromATrueOneAndLeavesAGap) {
   add(5);
   add(samples_of(start + 5), LinkId{1});
   add(4);
-  EXPECT_EQ(readable(), (Frames{0, 1, 3, 5}));
+  EXPECT_EQ(readable(), (Frames{0, 1, 3}));
   EXPECT_EQ(frames(LinkCount::samples_repeated), 3);
   EXPECT_EQ(frames(LinkCount::samples_misstamped), 2);
 }
