@@ -107,8 +107,16 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
   if (const std::optional<LogPlace> reached = reached_by(survey); reached && *reached < bookmark.stamped) {
     return true;
   }
-  return survey.newest &&
-         (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
+  // A folder has been where its stamp says, even if no node has that page any more.
+  const bool lacks_acknowledged =
+      bookmark.acknowledged > reached_by(survey) && has_acknowledged_more(survey, newest);
+  return survey.newest && (has_held_more(node, known_to(survey), newest) || lacks_acknowledged ||
+                           bookmark.acknowledged.page > known_to(survey));
+}
+
+bool is_old(StorageId node, const std::optional<PageSurvey>& survey, const PageHeader& newest,
+            std::optional<LogPlace> furthest) {
+  return survey && furthest && known_to(*survey) < furthest->page && has_gone_back(node, *survey, newest);
 }
 
 /// With nothing unfinished, only a command changes anything. A page beyond the furthest count of them cannot
@@ -143,14 +151,19 @@ std::optional<LogPlace> furthest_stamp(const Surveys& surveys) {
   return furthest;
 }
 
+bool has_old_folder(const PageHeader& newest, const Surveys& surveys) {
+  return std::ranges::any_of(surveys, [&, furthest = furthest_stamp(surveys)](const auto& entry) {
+    return is_old(entry.first, entry.second, newest, furthest);
+  });
+}
+
 std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys) {
   const std::optional<LogPlace> furthest = furthest_stamp(surveys);
   Rift rift;
   for (const auto& [node, survey] : surveys) {
     if (survey && reached_by(*survey) == furthest && !has_gone_back(node, *survey, newest)) {
       rift.later = node;
-    } else if (survey && !is_retired(node, newest) && furthest && known_to(*survey) < furthest->page &&
-               has_gone_back(node, *survey, newest)) {
+    } else if (is_old(node, survey, newest, furthest)) {
       rift.old.push_back(node);
     }
   }
@@ -164,6 +177,10 @@ std::optional<LogPlace> find_restored_place(StorageId node, const PageHeader& ne
   const Rift rift = find_rift(newest, surveys).value_or(Rift{});
   for (const StorageId old : rift.old) {
     place = std::max(place, stamp_of(old));
+  }
+  // Only a bookmark could show that it is of the later history, whose releases would delete a backup.
+  if (place && !surveys.at(node)->bookmark && stamp_of(node) < furthest_stamp(surveys)) {
+    place = std::max(place, stamp_of(node));
   }
   return stamp_of(node) <= place ? place : std::nullopt;
 }
@@ -237,7 +254,8 @@ std::optional<std::string> doubt_about_end(const PageHeader& newest, const Surve
   }
   // Two old folders after a clean end should catch up, unless they are half of all.
   const std::optional<Rift> rift = find_rift(newest, surveys);
-  if (!rift || 2 * rift->old.size() + newest.firmly_retired.size() < surveys.size()) {
+  const auto is_out = [&](StorageId node) { return std::ranges::count(rift->old, node) == 0; };
+  if (!rift || 2 * rift->old.size() + std::ranges::count_if(newest.firmly_retired, is_out) < surveys.size()) {
     return std::nullopt;
   }
   return fmt::format(

@@ -22,14 +22,18 @@ namespace pluck {
 /// The furthest place that a folder's stamp says was committed.
 std::optional<LogPlace> furthest_stamp(const Surveys& surveys);
 
-/// Two or more folders that have gone back behind the rest. They may be disks that were rolled back, or a
-/// restore that missed the others, whose releases would then delete what it brought back.
+/// Whether a folder has gone back behind the rest.
+bool has_old_folder(const PageHeader& newest, const Surveys& surveys);
+
+/// Two or more such folders, also of nodes that the later history has retired. They may be disks that were
+/// rolled back, or a restore that missed the others, whose releases would then delete what it brought back.
 struct Rift {
   std::vector<StorageId> old;
   std::optional<StorageId> later;  ///< One that has got furthest, and has not gone back.
 };
 std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys);
-/// How far the old folders of a rift have got, if the node's folder has got no further.
+/// How far the old folders of a rift have got, if the node's folder has got no further. One that has no
+/// bookmark, and is behind another, counts among them.
 std::optional<LogPlace> find_restored_place(StorageId node, const PageHeader& newest, const Surveys& surveys);
 
 /// Why the log may have gone on beyond `newest`, or nothing if it has not.

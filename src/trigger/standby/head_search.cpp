@@ -66,6 +66,9 @@ std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) cons
       std::erase(out, node);
     }
   }
+  if (context_.world.now() < awaits_retired_until_) {
+    std::erase_if(out, [&](StorageId node) { return heard.contains(node) && !gone.contains(node); });
+  }
   std::vector<StorageId> nodes;
   // The newest page may name nodes that the configuration has dropped, and they may have newer ones.
   const size_t named =
@@ -80,14 +83,30 @@ std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) cons
 
 /// Where only etcd is new, data taking waits. Each commit was on two nodes, so if at most one has restarted,
 /// another remembers it, and no note can know more.
-std::vector<std::string_view> HeadSearch::awaited_hosts(const std::set<StorageId>& gone) const {
+bool HeadSearch::is_booting() const {
   const std::vector<StorageId> retired = retired_nodes(evidence_);
   const auto may_have_forgotten = [&](StorageId node) {
     return !running_on_.contains(node) && std::ranges::count(retired, node) == 0;
   };
-  const bool is_booting = std::ranges::count_if(evidence_.surveys | std::views::keys, may_have_forgotten) > 1;
+  return std::ranges::count_if(evidence_.surveys | std::views::keys, may_have_forgotten) > 1;
+}
+
+/// An old folder is about to be brought up to date, which deletes from it what has been released. It may be
+/// part of a restore whose other folders belong to retired nodes. Their hosts start those that are awaited.
+void HeadSearch::await_retired_if_needed(const LogSide& side) {
+  if (awaits_retired_until_ || !has_page() || !is_booting()) {
+    return;
+  }
+  const Surveys own = side.sift(evidence_.surveys);
+  const PageHeader& newest = evidence_.newest->header;
+  if (has_old_folder(newest, own) && !doubt_about_end(newest, own)) {
+    awaits_retired_until_ = context_.world.now() + wait_for_booting_hosts;
+  }
+}
+
+std::vector<std::string_view> HeadSearch::awaited_hosts(const std::set<StorageId>& gone) const {
   const Instant now = context_.world.now();
-  const bool waits = now < since_ + (is_booting ? wait_for_booting_hosts : wait_for_running_hosts);
+  const bool waits = now < since_ + (is_booting() ? wait_for_booting_hosts : wait_for_running_hosts);
   std::vector<std::string_view> hosts =
       waits ? context_.notes.unheard(out_of_service(gone)) : std::vector<std::string_view>{};
   // A retired node that runs is a witness like any other.
@@ -122,7 +141,12 @@ void HeadSearch::advance(const std::set<StorageId>& gone) {
     }
     if (head && (!has_page() || evidence_.newest->ref.id != head->ref.id)) {
       read(*head);
-    } else if (awaited(gone).empty() && awaited_hosts(gone).empty()) {
+      return;
+    }
+    if (side && awaited(gone).empty()) {
+      await_retired_if_needed(*side);
+    }
+    if (awaited(gone).empty() && awaited_hosts(gone).empty()) {
       if (!side) {
         conclude(side);
       } else if (!falls_back_to_restored(*side)) {

@@ -47,6 +47,8 @@ class HeadSearch {
   std::vector<std::string_view> awaited_hosts(const std::set<StorageId>& gone) const;
 
  private:
+  bool is_booting() const;
+  void await_retired_if_needed(const LogSide& side);
   std::vector<StorageId> out_of_service(const std::set<StorageId>& gone) const;
   std::vector<StorageId> draining() const;
   bool falls_back_to_restored(const LogSide& side);
@@ -56,6 +58,7 @@ class HeadSearch {
   TriggerContext context_;
   Instant since_;
   Instant began_at_;
+  std::optional<Instant> awaits_retired_until_;
   std::set<StorageId> running_on_;  ///< They have not restarted since they obeyed a leader.
   Evidence evidence_;
   std::optional<LogPlace> restored_to_;  ///< If the operator has chosen the old side of a rift.
