@@ -51,4 +51,4 @@ Claims already narrow only after the interim record's commit, in `tell_readouts`
 ## Tests
 
 The three mutations of these classes moved with them. New ones for a node that is back and for the wait for copies passed every scenario, since only cluster tests covered those rules.
-`record_stage_test.cpp` now catches them, and one for the second fetch. Calling a record with a lost pack complete is still caught by no scenario.
+`record_stage_test.cpp` now catches them, and one for the second fetch. Calling a record with a lost pack complete was caught by no scenario until one was added to `holes_test.cpp`.

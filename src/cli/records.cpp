@@ -6,6 +6,7 @@
 
 #include "cli/read_options.h"
 #include "cli/reading.h"
+#include "client/known_losses.h"
 #include "core/wording.h"
 #include "output/record_json.h"
 
@@ -66,6 +67,27 @@ struct ListOptions : ReadOptions {
   }
 };
 
+/// It opens each pack, so that no record with a lost one passes for complete.
+Result<> read_checked_records(Reader& client, const RunInfo& run, RecordQuery query,
+                              const std::function<void(const Record&)>& visit) {
+  const bool only_incomplete = std::exchange(query.incomplete, false);
+  query.with_packs = true;
+  HeaderSink sink(
+      [&](const Record& record) {
+        if (!only_incomplete || !record.complete()) {
+          visit(record);
+        }
+      },
+      quick_survey_bytes);
+  Losses losses;
+  PLUCK_TRY(client.read_samples(run, std::move(query), sink, &losses));
+  // The list itself lacks nothing for these.
+  if (const Result<> whole = check_whole(run, {.damaged = std::exchange(losses.damaged, {})}); !whole) {
+    fmt::print(stderr, "pluck: {}\n", whole.error().message);
+  }
+  return check_whole(run, losses);
+}
+
 Result<> list(const Source& source, const ListOptions& options) {
   Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
@@ -83,8 +105,12 @@ Result<> list(const Source& source, const ListOptions& options) {
     print_bulk({text.data(), text.size()});
     return Result<>();
   };
-  return options.for_each_run(
-      **client, *query, [&](const RunInfo& run) { return (*client)->read_records(run, *query, print); });
+  const Result<std::optional<std::string>> losses = find_known_losses(**client);
+  PLUCK_TRY(losses);
+  return options.for_each_run(**client, *query, [&](const RunInfo& run) {
+    return *losses && !run.released ? read_checked_records(**client, run, *query, print)
+                                    : (*client)->read_records(run, *query, print);
+  });
 }
 
 struct GetOptions : ListOptions {

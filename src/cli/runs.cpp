@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/reading.h"
+#include "client/known_losses.h"
 #include "core/wording.h"
 #include "output/json.h"
 
@@ -69,7 +70,9 @@ void print_readable(const RunSummary& run, bool with_origin) {
 }
 
 Result<> list_runs(const Source& source, bool json) {
-  const Result<std::vector<RunSummary>> runs = source.open().and_then(&Reader::runs);
+  const Result<std::unique_ptr<Reader>> reader = source.open();
+  PLUCK_TRY(reader);
+  const Result<std::vector<RunSummary>> runs = (*reader)->runs();
   PLUCK_TRY(runs);
   const bool is_ambiguous = std::ranges::adjacent_find(*runs, {}, &RunSummary::run) != runs->end();
   if (!json) {
@@ -81,6 +84,14 @@ Result<> list_runs(const Source& source, bool json) {
     if (!run.lacks.empty()) {
       lacking.push_back(fmt::format("run {} ({})", run.run, run.lacks));
     }
+  }
+  const Result<std::optional<std::string>> losses = find_known_losses(**reader);
+  PLUCK_TRY(losses);
+  if (*losses) {
+    fmt::print(stderr,
+               "pluck: {}. These counts are as the records were saved; `pluck list --incomplete` has those "
+               "that lack samples now.\n",
+               **losses);
   }
   if (!lacking.empty()) {
     return loss("not whole: {}", some_of(lacking, max_named_runs));

@@ -197,8 +197,11 @@ def test_a_lost_pack_costs_only_its_own_samples(cluster, pluck, found_by):  # no
     damaged = rescued.pop(number - 1)
     assert rescued == intact and not damaged["complete"]
     assert {gap["reason"] for fragment in damaged["fragments"] for gap in fragment["missing"]} == {"lost"}
-    assert cluster.objects("list", "--run", 1) == whole.listed
     assert partly(cluster, "verify", "--run", 1)[0][0]["lost"] == summary["lost"]
+    eventually(lambda: loss_alarm(cluster), "the alarm")
+    listed = cluster.objects("list", "--run", 1)
+    assert not listed.pop(number - 1)["complete"]
+    assert listed == [record for record in whole.listed if record["trigger"] != number]
     assert partly(cluster, "explain", "--run", 1, number)[0][0]["missing"][0]["reason"] == "lost"
     picture = Site(cluster).get("picture", run=1, trigger=number)
     assert [gap["reason"] for gap in picture["missing"]["listed"]] == ["lost"]

@@ -250,6 +250,25 @@ TEST_P(Holes, ALostPackCostsOnlyItsOwnSamples) {
   EXPECT_EQ(loss->links_with_lost_samples(), RangeSet<LinkId>{{trial.config.detector.links_of(ModuleId{0})}});
 }
 
+TEST_P(Holes, ARecordThatLosesAPackBeforeItsCommitIsNotCalledComplete) {
+  Trial& trial = begin_with_losses();
+  const Attempt& attempt = accepted(trial.submit(decision(module(0), 200ms)));
+  trial.faults.stop_etcd(800ms);
+  trial.run_for(400ms);
+  for (const auto& [id, bytes] : trial.copies.sent({BlobId{}, BlobId{UINT64_MAX, UINT64_MAX}})) {
+    if (trial.copies.label_of(id).kind == BlobKind::pack) {
+      loss->lose_pack({id, bytes.size(), checksum(bytes.view())});
+    }
+  }
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.faults.crash(node, 50ms);
+  }
+  ASSERT_EQ(answered(attempt).complete, false);
+  EXPECT_THAT(trial.ledger.find(*attempt.trigger)->missing, testing::IsEmpty());
+  restart_trigger_nodes();
+  EXPECT_EQ(answered(trial.submit(attempt.decision)).complete, false);
+}
+
 TEST_P(Scenario, APageWhoseNodesAreAwayIsNoHole) {
   Trial& trial = begin();
   const Attempt& first = answered(trial.submit(decision(module(0))));

@@ -1,0 +1,31 @@
+#include "client/known_losses.h"
+
+#include "client/client.h"
+
+namespace pluck {
+
+Result<std::optional<std::string>> find_known_losses(Reader& reader) {
+  auto* const client = dynamic_cast<Client*>(&reader);
+  if (client == nullptr) {
+    return std::nullopt;
+  }
+  const Result<Head> head = client->head();
+  PLUCK_TRY(head);
+  const Result<ClusterStatus> monitors =
+      client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::monitor; });
+  PLUCK_TRY(monitors);
+  // A monitor reports no other alarms as its own.
+  for (const std::optional<Report>& report : monitors->reports) {
+    if (report && !report->alarms.empty()) {
+      return report->alarms.front();
+    }
+  }
+  for (const TriggerRange damaged : head->state.damaged.exact.ranges) {
+    if (!head->state.released.contains(run_of(damaged.begin))) {
+      return fmt::format("records of run {} lost samples as they were being saved", run_of(damaged.begin));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pluck
