@@ -46,3 +46,7 @@ over 100, so only the rows' ratios mean anything. The waits are those of small t
 
 All 245,475 records then verified without the rack, with every blob in two others. So repair's pace was left as it is. These packs are small, and the
 repair of full-sized ones on real ports is not measured.
+
+## Later
+
+The wait was a timeout that dropped a promise, and [bug 931](bugs/931-saved-within-one-rack.md) lost records by it. Saving now always needs two racks. Only repair keeps the two rules.

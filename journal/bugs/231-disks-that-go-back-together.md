@@ -1,6 +1,6 @@
 # Disks that all go back to one moment pass for a power cut
 
-Status: open
+Status: fixed
 
 **Found by** the model that fixed bug 192, as what that fix leaves.
 
@@ -17,6 +17,16 @@ nodes is down.
 **Test.** The two cases of `test_all_disks_with_a_record_go_back` in `test_salvage.py`.
 
 **What is left, on real processes.** A model that wrote none of the code had two hosts lose their last 0.3 s in a power cut, while the third storage node lagged. 67 saved records vanished with no alarm, and `verify` passed.
-`test_a_saved_record_reads_or_its_loss_is_told.py::test_two_disks_lose_their_last_writes_while_the_third_host_lags` is expected to fail.
 
-**Cost.** None.
+**Second fix.** "The only prevention" above was wrong in two ways. The third witness need not be a storage node, and it need not be waited for once it is plain that there is none.
+A commit is now told of only when a third host has it (`ThirdWitness`). That is the page's third copy, which is written while etcd commits. If it is 20 ms late, or there is
+no third storage host, the leader asks a few other hosts for their notes. If no other host answers within 0.4 s, the log goes on with two until one does.
+That case is [1080](1080-two-hosts-alone-have-no-witness.md).
+
+Holding back the commit itself was weighed and not built. It puts a third sync in every page's path, and a note could not stand in, since notes name only committed places.
+Holding back only the `saved` messages would have let `run stop` overtake them.
+
+**Its tests.** `test_two_disks_lose_their_last_writes_while_the_third_storage_node_lags`, and `third_witness_test.cpp`.
+
+**Cost.** Answers wait for the later of the commit and the third copy. With a storage node of three out, or with two storage hosts, they wait for a note, and other hosts
+write up to one for each commit. In a cluster of just three hosts, the failure of one costs 0.4 s once, and a slow one up to that much each time. `Noted` has a new field.

@@ -77,6 +77,8 @@ class RemoteBlobStore final : public BlobStore {
     reader_.check_copies(ref, patience, std::move(done));
   }
 
+  bool suffice(StorageId a, StorageId b) const override { return view_.suffice(a, b); }
+
   bool are_apart(std::span<const StorageId> nodes) const override {
     return view_.find_two_apart(nodes).has_value();
   }

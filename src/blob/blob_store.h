@@ -92,6 +92,8 @@ class BlobStore : public Machine, public BlobSource {
   virtual void find_copies_at_hand(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
     find_copies(ref, std::move(done));
   }
+  /// Whether copies on the two nodes make a blob saved, as saving_domains() says.
+  virtual bool suffice(StorageId a, StorageId b) const { return a != b; }
   /// As find_copies, for a report. It bears with the silence of a node that the blob's name gives for
   /// `patience`, if that is longer than usual.
   void check_copies(const BlobRef& ref, Duration /*patience*/, std::function<void(Copies)> done) override {

@@ -22,10 +22,8 @@ constexpr Duration pace_slack = 2ms;
 constexpr Duration bulk_hold = 100ms;
 
 constexpr Duration least_patience = 150ms;
-/// How long a put waits for a second rack. A builder needs that long to go past its silent partners. A leader
-/// knows all nodes, and would be deposed if it waited so long.
-constexpr Duration packs_wait_for_rack = 1500ms;
-constexpr Duration pages_wait_for_rack = 400ms;
+/// A rack that no leader has confirmed looks sound, but puts off every pack. Overload does so only briefly.
+constexpr Duration patience_with_refusals = 1s;
 constexpr Duration check_interval = 5ms;
 constexpr Duration pause_after_refusal = 100ms;
 constexpr Duration pause_after_overload = 10ms;
@@ -59,7 +57,6 @@ void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Byt
   Put& put = puts_[key] =
       Put{ref, label, std::move(parts), options.prefer_named, std::move(done), std::move(on_third)};
   put.urgency = key.urgency;
-  put.began = world_.now();
   for (const StorageId node : options.holders) {
     put.copies.push_back({node, Progress::stored});
   }
@@ -81,31 +78,7 @@ void BlobWriter::give_up_pages() {
 std::optional<std::pair<StorageId, StorageId>> BlobWriter::find_pair(const Put& put, Progress worst) const {
   const auto counts = [&](Copy copy) { return copy.progress <= worst && !view_.is_retired(copy.node); };
   auto nodes = put.copies | std::views::filter(counts) | std::views::transform(&Copy::node);
-  if (const auto pair = view_.find_two_racks(nodes)) {
-    return pair;
-  }
-  const auto pair = view_.find_two_apart(nodes);
-  return pair && may_share_a_rack(put) ? pair : std::nullopt;
-}
-
-bool BlobWriter::may_share_a_rack(const Put& put) const {
-  const Duration patience = put.urgency == pages ? pages_wait_for_rack : packs_wait_for_rack;
-  if (!view_.racks().matter() ||
-      (!is_down_to_one_rack_[put.urgency] && world_.now() < put.began + patience)) {
-    return false;
-  }
-  const bool uses_control = may_use_control_nodes(put);
-  std::vector<StorageId> able;
-  std::ranges::copy_if(view_.in_use(), std::back_inserter(able), [&](StorageId node) {
-    return is_sound(node, put) && (uses_control || !view_.is_control(node)) &&
-           std::ranges::count(put.refusers, node) == 0 && std::ranges::count(unheard_by_leader_, node) == 0;
-  });
-  for (const Copy copy : put.copies) {
-    if (copy.progress == Progress::stored && !view_.is_retired(copy.node)) {
-      able.push_back(copy.node);
-    }
-  }
-  return !view_.find_two_racks(std::span(able));
+  return view_.find_two_that_suffice(nodes);
 }
 
 bool BlobWriter::is_sound(StorageId node, const Put& put) const {
@@ -123,8 +96,13 @@ bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const
 }
 
 bool BlobWriter::may_use_control_nodes(const Put& put) const {
-  const auto will_take = [&](StorageId node) { return !view_.is_control(node) && is_sound(node, put); };
-  return put.urgency == pages || !view_.find_two_apart(view_.in_use() | std::views::filter(will_take));
+  const auto will_take = [&](StorageId node) {
+    const bool keeps_refusing =
+        view_.racks().matter() &&
+        targets_[node.value].windows[put.urgency].refuses_since < world_.now() - patience_with_refusals;
+    return !view_.is_control(node) && is_sound(node, put) && !keeps_refusing;
+  };
+  return put.urgency == pages || !view_.find_two_that_suffice(view_.in_use() | std::views::filter(will_take));
 }
 
 uint64_t BlobWriter::owed_by(StorageId node, Urgency urgency) const {
@@ -205,13 +183,11 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
                       owed, world_.random());
   };
   const bool spares_control = !may_use_control_nodes(put);
-  const bool needs_other_rack = partner && !may_share_a_rack(put);
   std::optional<StorageId> best;
   decltype(cost(*best)) least_cost;
   for (const StorageId node : view_.in_use()) {
-    if ((partner && !view_.are_apart(node, *partner)) || (needs_other_rack && shares_rack(node)) ||
-        (spares_control && view_.is_control(node)) || !has_room(node, urgency, put) ||
-        std::ranges::count(put.copies, node, &Copy::node) > 0) {
+    if ((partner && !view_.suffice(node, *partner)) || (spares_control && view_.is_control(node)) ||
+        !has_room(node, urgency, put) || std::ranges::count(put.copies, node, &Copy::node) > 0) {
       continue;
     }
     if (const auto its_cost = cost(node); !best || its_cost < least_cost) {
@@ -302,7 +278,9 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
     third_copier_.on_done(node, done);
     return;
   }
+  Window& window = target.windows[flight.mapped().put.urgency];
   if (done.stored == StorageOutcome::yes) {
+    window.refuses_since = never;
     note_delay(node, flight.mapped());
   } else if (const Key key = flight.mapped().put;
              done.stored == StorageOutcome::released && key.urgency != pages) {
@@ -312,11 +290,8 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
     }
   } else {
     const Duration pause = done.stored == StorageOutcome::later ? pause_after_overload : pause_after_refusal;
-    target.windows[flight.mapped().put.urgency].refused_until = world_.now() + pause;
-    if (const auto put = puts_.find(key);
-        put != puts_.end() && std::ranges::count(put->second.refusers, node) == 0) {
-      put->second.refusers.push_back(node);
-    }
+    window.refused_until = world_.now() + pause;
+    window.refuses_since = std::min(window.refuses_since, world_.now());
   }
   land(node, flight.mapped(), done.stored == StorageOutcome::yes);
 }
@@ -377,7 +352,6 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
   waiting_.erase(entry->first);
   Put put = std::move(puts_.extract(entry).mapped());
   std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
-  is_down_to_one_rack_[put.urgency] = view_.racks().share(pair->first, pair->second);
   put.done(put.ref);
   if (put.label.kind != BlobKind::pack) {
     third_copier_.send(next_request_++, put.ref, put.label, put.parts, put.third, std::move(put.on_third));

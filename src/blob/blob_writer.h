@@ -23,9 +23,8 @@ constexpr Peer bulk_peer_of(NodeId node) {
 
 /// Gets each blob onto two storage nodes, and then hands a page on for its third copy.
 ///
-/// A put is done only when two nodes in different failure domains have acknowledged it. They must be in
-/// different racks too, unless no second rack can take the blob, and a put has waited for one in vain.
-/// Everything else here, the choice of nodes, the pacing and the hedging, decides only how soon that happens.
+/// A put is done only when two nodes in different saving_domains() have acknowledged it. Everything else
+/// here, the choice of nodes, the pacing and the hedging, decides only how soon that happens.
 ///
 /// A pack's first copy stays on the writer's own host, and the second goes to the partner that owes the
 /// least. Pages go to the control nodes. storage_layout.h says which those are.
@@ -104,8 +103,6 @@ class BlobWriter {
     absl::InlinedVector<Copy, 3> copies;
     std::optional<StorageId> third;  ///< For a page: where its third copy is meant to go.
     Urgency urgency = pages;
-    Instant began;
-    std::vector<StorageId> refusers;
   };
   using Puts = std::map<Key, Put>;
   /// A copy that a node has not answered. It can outlast its put.
@@ -123,6 +120,7 @@ class BlobWriter {
     uint32_t late = 0;
     uint32_t overdue = 0;
     Instant refused_until{};
+    Instant refuses_since = never;  ///< With nothing stored since.
   };
   struct Target {
     std::map<uint64_t, Flight> flights;     ///< By request.
@@ -133,7 +131,6 @@ class BlobWriter {
 
   /// The two copies, of those that are at least as promising as `worst`, that would complete the put.
   std::optional<std::pair<StorageId, StorageId>> find_pair(const Put& put, Progress worst) const;
-  bool may_share_a_rack(const Put& put) const;
   /// Whether the node would store the put in good time, once its turn has come.
   bool is_sound(StorageId node, const Put& put) const;
   Peer route(StorageId node, Urgency urgency);
@@ -177,8 +174,6 @@ class BlobWriter {
   /// When the latest bulk copies on other hosts were acknowledged, and their sizes.
   std::vector<std::pair<Instant, uint64_t>> recent_bulk_;
   int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
-  /// By urgency: whether the latest put ended in one rack, so that the next need not wait for another.
-  std::array<bool, urgencies> is_down_to_one_rack_{};
   Instant hold_bulk_until_{};
   Instant next_bulk_{};
   Instant next_check_{};

@@ -1,5 +1,6 @@
 #include "blob/dump_places.h"
 
+#include "blob/saving_domains.h"
 #include "blob/storage_view.h"
 
 namespace pluck {
@@ -12,9 +13,8 @@ std::vector<DumpPlace> dump_places(const Config& config, const std::vector<Stora
     return places;
   }
   const StorageOrders orders{.retired = retired};
-  const std::vector<uint32_t> domains = failure_domains(config, orders);
+  const std::vector<uint32_t> domains = saving_domains(config, orders);
   const std::vector<LogDuty> duties = log_duties(config);
-  const StorageRacks racks(config);
 
   std::vector<uint32_t> shares(nodes.size());
   // Among equals it takes the first from `start` on.
@@ -42,7 +42,7 @@ std::vector<DumpPlace> dump_places(const Config& config, const std::vector<Stora
   for (DumpPlace& place : places) {
     place.second = take_best(place.first.value + nodes.size() / 2, [&](StorageId node) {
       return std::tuple(domains[node.value] == domains[place.first.value],
-                        duties[node.value] == LogDuty::control, racks.share(node, place.first));
+                        duties[node.value] == LogDuty::control);
     });
   }
   return places;

@@ -10,9 +10,8 @@ namespace pluck {
 
 /// Which storage nodes may fail together although their hosts differ.
 ///
-/// Two hosts make two copies (failure_domains), and that never gives way. Racks are the second rule: the
-/// copies lie in different ones whenever another rack can take a copy. Otherwise the loss of one of two racks
-/// would stop all saving.
+/// Two hosts make two copies (failure_domains), which is what repair settles for while no other rack can take
+/// one. Nothing is saved that way (saving_domains).
 class StorageRacks {
  public:
   explicit StorageRacks(const Config& config);

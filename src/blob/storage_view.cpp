@@ -4,6 +4,7 @@
 #include <map>
 
 #include "blob/orders_for_version.h"
+#include "blob/saving_domains.h"
 #include "format/configuration.h"
 
 namespace pluck {
@@ -78,6 +79,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
       to_keep_(nodes_.size()),
       domains_(failure_domains(config, orders())),
+      saving_domains_(saving_domains(config, orders())),
       began_at_(world.now()) {
   for (const Node& node : nodes_) {
     all_.emplace_back(node.index);
@@ -188,8 +190,13 @@ void StorageView::review_partners() {
   std::vector<StorageId> well_in_use;  // A node for each host.
   std::vector<StorageId> lonely;       // Those of them that have fewer than two in other racks.
   const auto is_rack_wanted = [&](StorageId node) {
-    return racks_.matter() && !is_control(node) &&
-           std::ranges::any_of(lonely, [&](StorageId other) { return !racks_.share(node, other); });
+    if (!racks_.matter()) {
+      return false;
+    }
+    if (is_control(node)) {
+      return racks_.count(well_in_use) < 3;
+    }
+    return std::ranges::any_of(lonely, [&](StorageId other) { return !racks_.share(node, other); });
   };
   const auto is_proven = [this](StorageId node) {
     return is_open(node) && !is_awaited(node) && is_well(node);
@@ -228,14 +235,14 @@ void StorageView::review_partners() {
 
 bool StorageView::can_store(BlobKind kind) const {
   const auto takes_kind = [&](StorageId node) { return is_usable(node, kind); };
-  return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
+  return find_two_that_suffice(all() | std::views::filter(takes_kind)).has_value();
 }
 
 std::vector<StorageId> StorageView::nodes_for_packs(Duration patience) const {
   const auto is_live_data_node = [&](StorageId node) {
     return !is_control(node) && takes(node, BlobKind::page) && silence(node) < patience;
   };
-  const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
+  const bool needs_control = !find_two_that_suffice(all() | std::views::filter(is_live_data_node));
   std::vector<StorageId> nodes;
   std::ranges::copy_if(all(), std::back_inserter(nodes), [&](StorageId node) {
     return takes(node, BlobKind::pack) && silence(node) < patience && (needs_control || !is_control(node));
@@ -255,8 +262,8 @@ std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) co
   std::vector<NodeRoom> rooms;
   for (const StorageId node : nodes) {
     const StorageRoom& room = links_[node.value].state.room;
-    rooms.push_back(
-        {domains_[node.value], std::min(room.own, room.kept + room.shared / users[filesystem_of(node)])});
+    rooms.push_back({saving_domains_[node.value],
+                     std::min(room.own, room.kept + room.shared / users[filesystem_of(node)])});
   }
   return rooms;
 }
@@ -265,7 +272,8 @@ std::vector<PackRoom> StorageView::pack_rooms() const {
   std::vector<PackRoom> rooms;
   for (const StorageId node : all_) {
     const uint64_t capacity = is_retired(node) ? 0 : links_[node.value].state.capacity;
-    rooms.push_back({domains_[node.value], is_retired(node) || is_usable(node, BlobKind::page), 0, capacity});
+    rooms.push_back(
+        {saving_domains_[node.value], is_retired(node) || is_usable(node, BlobKind::page), 0, capacity});
   }
   const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
   std::map<FilesystemName, uint64_t> users;
@@ -416,6 +424,7 @@ void StorageView::review_domains() {
   if (orders().retired != domains_without_) {
     domains_without_ = orders().retired;
     domains_ = failure_domains(config_, orders());
+    saving_domains_ = saving_domains(config_, orders());
   }
 }
 

@@ -24,8 +24,8 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
 ///
 /// A builder dials and watches only the hosts that it needs: the first ones of its PartnerOrder, and one more
 /// for each of those that is down, silent, drained or much fuller than the others. So it is stuck only when
-/// all hosts but one are, as assured_room() assumes. It also takes hosts from further down until those that
-/// are well would span two racks without any one of them.
+/// all hosts, or racks, but one are, as assured_room() assumes. It also takes hosts from further down until
+/// those that are well would span two racks without any one of them, and control hosts until they span three.
 ///
 /// A client that only reads stays connected to the nodes that keep the log, and to others while it need()s
 /// them.
@@ -86,6 +86,14 @@ class StorageView {
   std::optional<std::pair<StorageId, StorageId>> find_two_racks(Nodes nodes) const {
     return find_two(nodes,
                     [this](StorageId a, StorageId b) { return are_apart(a, b) && !racks_.share(a, b); });
+  }
+  /// Whether copies on the two make a blob saved. See saving_domains().
+  bool suffice(StorageId a, StorageId b) const {
+    return saving_domains_[a.value] != saving_domains_[b.value];
+  }
+  template <std::ranges::range Nodes>
+  std::optional<std::pair<StorageId, StorageId>> find_two_that_suffice(Nodes nodes) const {
+    return find_two(nodes, std::bind_front(&StorageView::suffice, this));
   }
 
   bool can_store(BlobKind kind) const;
@@ -205,7 +213,8 @@ class StorageView {
   Instant asks_for_more_until_{};
   LogPlace next_page_;
   std::vector<uint32_t> domains_;
-  std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
+  std::vector<uint32_t> saving_domains_;
+  std::vector<StorageId> domains_without_;  ///< The retired nodes that those allow for.
   Instant began_at_;
   Instant last_round_ = began_at_;
   uint64_t rounds_ = 0;

@@ -1,6 +1,6 @@
 #include "client/spare_storage.h"
 
-#include "blob/storage_view.h"
+#include "blob/saving_domains.h"
 #include "core/wording.h"
 
 namespace pluck {
@@ -20,7 +20,7 @@ Result<> check_can_save(const Config& config, const ClusterStatus& status, std::
       idle.push_back(node.name);
     }
   }
-  const std::vector<uint32_t> domains = failure_domains(config, orders);
+  const std::vector<uint32_t> domains = saving_domains(config, orders);
   const auto is_apart = [&](const Node* node) { return domains[node->index] != domains[working[0]->index]; };
   if (std::ranges::any_of(working, is_apart)) {
     return {};
@@ -28,6 +28,10 @@ Result<> check_can_save(const Config& config, const ClusterStatus& status, std::
   if (working.size() < 2) {
     return failure("two copies need two storage nodes, and {} is at work (not {})",
                    working.empty() ? "none" : "only " + working[0]->name, some_of(idle, max_named));
+  }
+  if (std::ranges::any_of(working, [&](const Node* node) { return node->host != working[0]->host; })) {
+    return failure("two copies need two racks, and only {} has storage nodes at work (not {})",
+                   working[0]->rack, some_of(idle, max_named));
   }
   return failure("two copies need two hosts, and only {} has storage nodes at work (not {})",
                  working[0]->host, some_of(idle, max_named));

@@ -1,5 +1,6 @@
 #include "dump/dump_stores.h"
 
+#include "blob/saving_domains.h"
 #include "blob/storage_view.h"
 
 namespace pluck {
@@ -15,7 +16,8 @@ DumpStores::DumpStores(World& world, const Config& config, uint32_t readout)
     : world_(world),
       config_(config),
       readout_(readout),
-      domains_(failure_domains(config, orders_)),
+      domains_(saving_domains(config, orders_)),
+      hosts_(failure_domains(config, orders_)),
       questions_(world, config, 0, question_patience),
       writes_(world, config, 1, std::clamp<Duration>(config.buffer / 4, 500ms, 2s)),
       detours_(world, config, 2, question_patience) {}
@@ -30,7 +32,8 @@ StorageCalls& DumpStores::line_of(Peer peer) {
 void DumpStores::set_retired(const std::vector<StorageId>& retired) {
   if (retired != orders_.retired) {
     orders_.retired = retired;
-    domains_ = failure_domains(config_, orders_);
+    domains_ = saving_domains(config_, orders_);
+    hosts_ = failure_domains(config_, orders_);
     places_.clear();
   }
 }
@@ -60,8 +63,8 @@ bool DumpStores::is_fit(StorageId node) const {
 std::optional<StorageId> DumpStores::third_node(const BlobRef& blob) const {
   for (uint32_t step = 1; step < size(); ++step) {
     if (const StorageId node{(blob.second_copy.value + step) % size()};
-        is_fit(node) && domain_of(node) != domain_of(blob.first_copy) &&
-        domain_of(node) != domain_of(blob.second_copy)) {
+        is_fit(node) && hosts_[node.value] != hosts_[blob.first_copy.value] &&
+        hosts_[node.value] != hosts_[blob.second_copy.value]) {
       return node;
     }
   }

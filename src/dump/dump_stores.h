@@ -23,7 +23,7 @@ class DumpStores {
   /// Whether nothing is expected of it any more.
   bool is_gone(StorageId node) const { return is_retired(node) && std::ranges::count(drained_, node) > 0; }
   uint32_t size() const { return config_.nodes_of(Role::storage).size(); }
-  /// As failure_domains() gives it.
+  /// As saving_domains() gives it.
   uint32_t domain_of(StorageId node) const { return domains_[node.value]; }
   /// By readout node.
   const std::vector<DumpPlace>& places();
@@ -74,6 +74,7 @@ class DumpStores {
   StorageOrders orders_;  ///< Only `retired`.
   std::vector<StorageId> drained_;
   std::vector<uint32_t> domains_;
+  std::vector<uint32_t> hosts_;    ///< As failure_domains() gives them.
   std::vector<DumpPlace> places_;  ///< Empty until they are needed.
   StorageCalls questions_;
   StorageCalls writes_;

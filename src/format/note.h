@@ -39,9 +39,12 @@ struct AskNote {
 
 struct Noted {
   static constexpr MessageKind kind = 121;
-  bool has_taken = false;  ///< The offer is synced, and the rest is empty.
+  bool has_taken = false;  ///< The offer is synced, and the next two are empty.
   std::optional<HostNote> note;
   std::optional<std::string> unreadable;  ///< Why the file cannot be read, with its name.
+
+  Since<5> version_5;
+  LogPlace taken;  ///< That of the offer, if it is synced.
 };
 
 }  // namespace pluck

@@ -28,8 +28,10 @@ bool NoteKeeper::on_message(Peer peer, const Message& message) {
   return dispatch<AskNote>(message, [&](AskNote ask) {
     if (unanswered_ < most_unanswered) {
       ++unanswered_;
-      store_.consult(std::move(ask.offer), [this, peer](const Noted& answer) {
+      const LogPlace offered = ask.offer ? ask.offer->committed : LogPlace{};
+      store_.consult(std::move(ask.offer), [this, peer, offered](Noted answer) {
         --unanswered_;
+        answer.taken = answer.has_taken ? offered : LogPlace{};
         world_.send(peer, answer);
       });
     }

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 from checker.detector import Detector
 from harness import archives, processes
@@ -14,6 +15,7 @@ from harness.waiting import eventually, within
 from test_racks import racks_for, shape
 
 DETECTOR = Detector(modules=2)
+WAIT_FOR_A_WITNESS_S = 0.4
 ONE_HOST = {**SMALL, "detector": DETECTOR}
 
 
@@ -45,52 +47,64 @@ def assert_read_or_told(cluster, saved):
             assert saved <= readable(cluster) or within(5, is_told)
 
 
-@open_bug(231, "a commit has only two witnesses")
+def lose_the_last_writes_of_two_hosts(configured, hosts, lagging):
+    """Those nodes of the third are frozen meanwhile. Returns the cluster, what was saved, and how fast."""
+    cluster = configured(hosts=hosts, detector=DETECTOR)
+    machines = Machines(cluster)
+    machines.up()
+    cluster.start_run()
+    save(cluster, "early", 2)
+    nodes = cluster.objects("nodes", "-c", machines.files["c"])
+    third = [node["pid"] for node in nodes if node["name"] in lagging and node["pid"]]
+    third += {processes.parent_of(pid) for pid in third}  # The supervisor, and the node round etcd.
+    cluster.fail("pause", "the third host", pids=third)
+    resume = cluster.fail("pause", "the others", pids=list(set(cluster.servers()) - set(third)))
+    for host in "ab":
+        copy_state(machines.state(host), cluster.root / f"old-{host}", "etcd-?")
+    resume()
+    began = time.monotonic()
+    saved = try_to_save(cluster, "last")
+    took = time.monotonic() - began
+    cut_power(cluster)
+    for host in "ab":
+        shutil.rmtree(machines.state(host))
+        (cluster.root / f"old-{host}").rename(machines.state(host))
+    machines.start()
+    return cluster, saved, took
+
+
+def test_two_disks_lose_their_last_writes_while_the_third_storage_node_lags(configured):
+    cluster, saved, took = lose_the_last_writes_of_two_hosts(configured, THREE_SERVERS, ["storage-2"])
+    assert saved
+    # If this machine's disk has stalled for that long, all other hosts have lagged, as in the next test.
+    assert not verdict(cluster)["leader"] or took > WAIT_FOR_A_WITNESS_S
+
+
+@open_bug(1080, "with only two hosts left, a commit has no third witness")
 def test_two_disks_lose_their_last_writes_while_the_third_host_lags(configured):
     hosts = {host: THREE_SERVERS[host] for host in "abc"} | {
         "a": THREE_SERVERS["a"] + THREE_SERVERS["detector"]
     }
     for _ in range(TRIES):
-        cluster = configured(hosts=hosts, detector=DETECTOR)
-        machines = Machines(cluster)
-        machines.up()
-        cluster.start_run()
-        save(cluster, "early", 2)
-        nodes = cluster.objects("nodes", "-c", machines.files["c"])
-        third = [node["pid"] for node in nodes if node["name"] in hosts["c"] and node["pid"]]
-        third.append(processes.parent_of(third[0]))
-        cluster.fail("pause", "the third host", pids=third)
-        resume = cluster.fail("pause", "the others", pids=list(set(cluster.servers()) - set(third)))
-        for host in "ab":
-            copy_state(machines.state(host), cluster.root / f"old-{host}", "etcd-?")
-        resume()
-        saved = try_to_save(cluster, "last")
-        cut_power(cluster)
-        for host in "ab":
-            shutil.rmtree(machines.state(host))
-            (cluster.root / f"old-{host}").rename(machines.state(host))
-        machines.start()
+        cluster, saved, _ = lose_the_last_writes_of_two_hosts(configured, hosts, hosts["c"])
         assert_read_or_told(cluster, saved)
         cut_power(cluster)
 
 
-@open_bug(931, "after a timeout a record is saved within one rack")
 def test_a_record_that_is_saved_in_a_stall_of_other_racks_reads_without_its_own(running):
-    for _ in range(TRIES):
-        cluster = running(**{**shape(6), "detector": Detector(modules=6)}, racks=racks_for(6))
-        saved = try_to_save(cluster, "before")
-        resume = cluster.pause(*(f"storage-{n}" for n in range(2, 6)))
-        for n in range(2):
-            saved |= try_to_save(cluster, f"in the stall {n}", 5)
-        own_rack = "storage-0", "storage-1", "storage-6"
-        restart = cluster.kill(*own_rack, "builder-0", "builder-1", "readout-0", "readout-1")
-        cluster.wipe(*own_rack)
-        resume()
-        restart()
-        cluster.wait_until_healthy()
-        with known_bug():
-            assert saved <= readable(cluster)
-        cut_power(cluster)
+    cluster = running(**{**shape(6), "detector": Detector(modules=6)}, racks=racks_for(6))
+    saved = try_to_save(cluster, "before")
+    resume = cluster.pause(*(f"storage-{n}" for n in range(2, 6)))
+    for n in range(2):
+        saved |= try_to_save(cluster, f"in the stall {n}")
+    assert len(saved) == 3
+    own_rack = "storage-0", "storage-1", "storage-6"
+    restart = cluster.kill(*own_rack, "builder-0", "builder-1", "readout-0", "readout-1")
+    cluster.wipe(*own_rack)
+    resume()
+    restart()
+    cluster.wait_until_healthy()
+    assert saved <= readable(cluster)
 
 
 @open_bug(932, "what is saved during a move of the folder goes unseen")

@@ -77,16 +77,24 @@ def test_every_record_reads_without_the_leaders_rack(running, fault):
     eventually(has_one_alarm, "one alarm for the rack")
 
 
-def test_saving_goes_on_in_the_last_rack_with_an_alarm_and_repair_follows(running):
+def test_saving_goes_on_in_two_racks_with_one_rack_of_data_hosts_left(running):
     cluster = running(**shape(4), racks=racks_for(4))
     restart = cluster.kill("storage-2", "storage-3")
     save(cluster, "alone", [0, 1], count=5)
-    eventually(lambda: "single_rack" in cluster.status()["alarm_kinds"], "the alarm")
-    assert verified_in_one_rack(cluster) > 0
+    assert verified_in_one_rack(cluster) == 0
     restart()
     cluster.wait_until_healthy()
     wait_for_two_racks(cluster)
     cluster.check()
+
+
+def test_an_alarm_says_that_nothing_can_be_saved_in_the_last_rack(running):
+    cluster = running(**shape(4), racks=racks_for(4))
+    restart = cluster.kill(*(name for name in cluster.names("storage") if rack_of(cluster, name) != "r0"))
+    eventually(lambda: "two copies need two racks" in str(cluster.status()["alarms"]), "the alarm")
+    restart()
+    cluster.wait_until_healthy()
+    wait_for_two_racks(cluster)
 
 
 def test_stored_data_spreads_when_racks_are_first_set(running):

@@ -183,7 +183,7 @@ void Copies::require_two(const BlobRef& ref, std::string_view what) const {
                     "a {} is committed that only storage nodes [{}] have synced", what,
                     fmt::join(holders, ", "));
   const std::set<std::string_view> racks = racks_with(ref);
-  findings_.require(racks.size() != 1 || racks.contains("") || allows_one_rack_, "two racks",
+  findings_.require(racks.size() != 1 || racks.contains(""), "two racks",
                     "a {} is committed that only {} has", what, fmt::join(racks, ""));
 }
 

@@ -27,8 +27,6 @@ class Copies {
   void distrust(StorageId node);
   /// Whether the node had the page in two files then, and so may believe that it still has.
   bool had_doubled(StorageId node, BlobId id) const { return doubled_.contains({node, id}); }
-  /// From now on no second rack may be able to take a copy.
-  void allow_one_rack() { allows_one_rack_ = true; }
 
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
@@ -74,7 +72,6 @@ class Copies {
   std::map<std::tuple<NodeId, NodeId, uint64_t>, std::set<BlobId>> requests_;
   std::set<StorageId> distrusted_;
   std::set<std::pair<StorageId, BlobId>> doubled_;
-  bool allows_one_rack_ = false;
 };
 
 }  // namespace pluck::sim

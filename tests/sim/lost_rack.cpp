@@ -125,9 +125,6 @@ void run_lost_rack(Trial& trial) {
     for (int64_t troubles = random.between(0, 2); troubles > 0; --troubles) {
       trouble_a_storage_node(trial);
     }
-    if (!leaves_two) {
-      trial.copies.allow_one_rack();
-    }
     rack = random.chance(0.5) ? trial.leader().rack : random.pick(readouts).rack;
     const bool keeps_power = random.chance(0.5);
     keeps_power ? cut_uplink(trial, rack, 1h) : cut_power(trial, rack);
@@ -138,8 +135,13 @@ void run_lost_rack(Trial& trial) {
       }
     });
   }
-  await_records_without(trial, rack);
-  trial.reads_everything();
+  std::set<std::string_view> left;
+  std::ranges::transform(trial.config.nodes_of(Role::storage), std::inserter(left, left.end()), &Node::rack);
+  left.erase(rack);
+  if (left.size() > 1) {
+    await_records_without(trial, rack);
+    trial.reads_everything();
+  }
   if (leaves_two && random.chance(0.3)) {
     await_two_racks(trial, rack);
   }

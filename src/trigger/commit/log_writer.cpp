@@ -124,7 +124,7 @@ void LogWriter::announce() {
   orders.draining = draining_nodes(state);
   orders.deletions_need = state.deletions_need;
   orders.skipped = state.skipped;
-  if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
+  if (committed_page_ > opening_page_ && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
     context_.notes.offer(state, committed_place());
   } else {
@@ -175,7 +175,7 @@ void LogWriter::settle_refusals(RefusalCount refusals, bool were_told) {
 
 PageNumber LogWriter::first_unsettled_page() const {
   RangeSet<PageNumber> ungated = hooks_.ungated_pages();
-  ungated.add({committed_page_ + 1, draft_page_ + 1});
+  ungated.add({witness_.passed() + 1, draft_page_ + 1});
   return std::min(ungated.ranges.front().begin, hooks_.oldest_unsaved_page().value_or(draft_page_));
 }
 
@@ -381,17 +381,15 @@ Instant LogWriter::step() {
     lineage = lineage.recent();
   }
   widen_deletions(now);
+  const Instant witness_due = tell_witnessed();
   const Instant page_due = write_next_page(now);
-  return std::min(page_due, swap_if_due(now));
+  return std::min({witness_due, page_due, swap_if_due(now)});
 }
 
 Instant LogWriter::write_next_page(Instant now) {
   if (stored_page_ > written_page_) {
     if (const std::optional<Instant> until = third_copy_.held_until(now)) {
       return *until;
-    }
-    if (confirmed_beat_ < beat_before_naming_) {
-      return never;
     }
     written_page_ = stored_page_;
   }
@@ -418,7 +416,7 @@ Instant LogWriter::write_next_page(Instant now) {
   sealed.written_at = now;
   firmly_retired_ = firmly_retired(sealed.commit.state);
   RangeSet<PageNumber> ungated = hooks_.ungated_pages();
-  ungated.add({committed_page_ + 1, number});
+  ungated.add({witness_.passed() + 1, number});
   const PageHeader header{.format = sealed.commit.state.version,
                           .epoch = epoch(),
                           .number = number,
@@ -445,11 +443,6 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
     }
     writing_ = false;
     stored_page_ = header.number;
-    // It may be this leader's own rack that is cut off. If one swap still got out, no successor could read
-    // the head of the log.
-    if (racks_.share(ref.first_copy, ref.second_copy)) {
-      beat_before_naming_ = after_confirmation().beat;
-    }
     third_copy_.on_stored(context_.world.now());
     catalog_ = catalog_after(ref, header);
     uncommitted_[header.number - committed_page_ - 1].ref = ref;
@@ -458,6 +451,7 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
   const auto on_third = [this, kind, page = header.number,
                          reserve = reserve_of(committed_state_)](bool stored) {
     third_copy_.on_third(page);
+    witness_.on_third_copy(page, stored, committed_state_.retired);
     if (stored && kind == BlobKind::page) {
       state_.reserved_through = std::max(state_.reserved_through, reserve);
       third_page_ = std::max(third_page_, page);
@@ -603,16 +597,26 @@ void LogWriter::adopt(const Office& office) {
   confirmed_at_ = context_.world.now();
   for (std::optional<BlobRef> reached = old_head; reached != office.head;) {
     PLUCK_CHECK(!uncommitted_.empty());
-    const Sealed sealed = std::move(uncommitted_.front());
+    Sealed sealed = std::move(uncommitted_.front());
     uncommitted_.pop_front();
     uncommitted_bytes_ -= sealed.events.size() + sealed.entries.size();
     reached = sealed.ref;
     committed_page_ = sealed.commit.page;
     committed_state_ = sealed.commit.state;
     note_if_slow(sealed);
-    hooks_.on_commit(sealed.commit);
+    witness_.on_commit(committed_place(), sealed.ref.value(), confirmed_at_);
+    untold_.push_back(std::move(sealed.commit));
   }
   announce();
+  tell_witnessed();
+}
+
+Instant LogWriter::tell_witnessed() {
+  const Instant due = witness_.step(context_.world.now());
+  for (; !untold_.empty() && untold_.front().page <= witness_.passed(); untold_.pop_front()) {
+    hooks_.on_commit(untold_.front());
+  }
+  return due;
 }
 
 }  // namespace pluck

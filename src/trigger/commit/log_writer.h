@@ -6,12 +6,12 @@
 #include <set>
 #include <vector>
 
-#include "blob/storage_racks.h"
 #include "core/lifetime.h"
 #include "format/page.h"
 #include "trigger/admission/run_clock.h"
 #include "trigger/commit/page_draft.h"
 #include "trigger/commit/third_copy_wait.h"
+#include "trigger/commit/third_witness.h"
 #include "trigger/context.h"
 #include "trigger/intake/candidate.h"
 #include "trigger/office.h"
@@ -25,6 +25,8 @@ namespace pluck {
 /// epoch is an opening page; the second is written only once that is committed, and the log is open only once
 /// the second is (T6). With nothing to commit it still writes to etcd, which keeps standbys from taking over
 /// and confirms that this node still leads (T1).
+///
+/// A commit counts for marks, hooks and the log's opening only once ThirdWitness has passed it.
 class LogWriter {
  public:
   /// A point that is reached once a page is committed and a swap that began after some moment has succeeded.
@@ -59,7 +61,7 @@ class LogWriter {
   LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,
             const PageHeader& head, Hooks hooks);
 
-  bool is_open() const { return committed_page_ > opening_page_; }
+  bool is_open() const { return witness_.passed() > opening_page_; }
   bool is_deposed() const { return deposed_; }
   /// Whether etcd has not answered for so long that another node may be leading.
   bool is_out_of_touch() const;
@@ -116,7 +118,7 @@ class LogWriter {
   Mark after_confirmation();
   /// Reached once, as well, all that has been appended is committed.
   Mark after_commit();
-  bool has_reached(Mark mark) const { return committed_page_ >= mark.page && confirmed_beat_ >= mark.beat; }
+  bool has_reached(Mark mark) const { return witness_.passed() >= mark.page && confirmed_beat_ >= mark.beat; }
 
   /// For how long the oldest uncommitted entry has waited.
   Duration delay() const;
@@ -158,6 +160,7 @@ class LogWriter {
   void add_slow_commits(Office& desired) const;
   void note_if_slow(const Sealed& committed);
   void adopt(const Office& office);
+  Instant tell_witnessed();
   void announce();
   std::vector<StorageId> firmly_retired(const LogState& state) const;
 
@@ -198,13 +201,13 @@ class LogWriter {
   Office office_;  ///< As last known to stand in etcd.
   PageNumber committed_page_;
   LogState committed_state_;
+  ThirdWitness witness_{context_.config, context_.notes, committed_page_};
+  std::deque<Commit> untold_;
   uint64_t started_beat_;
   uint64_t confirmed_beat_;
   Instant confirmed_at_;
   std::vector<StorageId> firmly_retired_;  ///< As in the last page written.
   uint64_t wanted_beat_ = 0;
-  uint64_t beat_before_naming_ = 0;  ///< No swap names the stored page until this one is confirmed.
-  StorageRacks racks_{context_.config};
   bool swapping_ = false;
   Instant last_swap_;
   bool deposed_ = false;

@@ -14,6 +14,10 @@ constexpr int64_t hosts_per_batch = 32;
 constexpr Duration batch_interval = 100ms;
 constexpr Duration stuck_after = 10s;
 constexpr Duration offer_lease = 500ms;
+constexpr size_t hosts_per_hurry = 2;
+constexpr Duration hurry_interval = 20ms;
+/// In a hurry, a host's next node is asked after this.
+constexpr Duration hurried_patience = 100ms;
 constexpr uint32_t own_line = most_lines - 1;
 
 /// A trigger node is connected to these anyway.
@@ -74,6 +78,7 @@ bool NoteWatch::on_message(Peer peer, const Message& message) {
                if (noted.note && (!host.answer || noted.note != host.answer->note)) {
                  completed_.reset();
                }
+               host.taken = std::max(host.taken, noted.taken);
                host.answer = std::move(noted);
                if (host.heard_news != news_) {
                  host.due = next_round_ = {};
@@ -82,6 +87,7 @@ bool NoteWatch::on_message(Peer peer, const Message& message) {
 }
 
 void NoteWatch::ask(Host& host) {
+  host.asked_at = world_.now();
   if (std::exchange(host.is_asked, true)) {
     if (const Peer silent = line_to(*host.nodes.front()); owns(silent) && host.nodes.size() > 1) {
       world_.close(silent);
@@ -190,6 +196,7 @@ void NoteWatch::offer(const LogState& committed, LogPlace place) {
     const bool has_same_lineage = next.lineage == offer_.lineage;
     for (Host& host : hosts_) {
       host.has_lineage = host.has_lineage && has_same_lineage;
+      host.taken = has_same_lineage ? host.taken : LogPlace{};
       host.due = host.is_asked ? host.due : Instant{};
     }
     offer_ = std::move(next);
@@ -205,6 +212,37 @@ std::vector<std::string_view> NoteWatch::stuck() const {
     }
   }
   return names;
+}
+
+bool NoteWatch::has_other_hosts(const Holders& holders) const {
+  return std::ranges::any_of(hosts_, [&](const Host& host) { return host.is_other_than(holders); });
+}
+
+bool NoteWatch::is_noted(LogPlace place, const Holders& holders) const {
+  return std::ranges::any_of(
+      hosts_, [&](const Host& host) { return host.taken >= place && host.is_other_than(holders); });
+}
+
+/// It begins at random, since neighbours in the list may be out together.
+Instant NoteWatch::hurry(const Holders& holders) {
+  const Instant now = world_.now();
+  if (offered() == nullptr) {
+    return never;
+  }
+  if (hurried_ == offer_.committed && now < next_hurry_) {
+    return next_hurry_;
+  }
+  const size_t first = world_.random() % hosts_.size();
+  for (size_t step = 0, asked = 0; step < hosts_.size() && asked < hosts_per_hurry; ++step) {
+    Host& host = hosts_[(first + step) % hosts_.size()];
+    if (host.is_other_than(holders) && (!host.is_asked || now >= host.asked_at + hurried_patience)) {
+      ask(host);
+      ++asked;
+      hurried_ = offer_.committed;
+      next_hurry_ = now + hurry_interval;
+    }
+  }
+  return now + hurry_interval;
 }
 
 size_t NoteWatch::behind() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,11 +47,20 @@ class NoteWatch {
   /// history.
   std::vector<std::string_view> stuck() const;
 
+  /// The hosts with a page's first two copies, whose notes may be lost with it.
+  using Holders = std::array<std::string_view, 2>;
+  bool has_other_hosts(const Holders& holders) const;
+  /// Whether one of the others has synced this node's offer of that place, or of a later one.
+  bool is_noted(LogPlace place, const Holders& holders) const;
+  /// Makes the offer to a few of the others at once, and later to more. Call it until one has taken it.
+  Instant hurry(const Holders& holders);
+
  private:
   struct Host {
     std::string_view name;
     std::vector<const Node*> nodes;  ///< That of this turn first.
     Instant due{};
+    Instant asked_at{};
     bool is_asked = false;  ///< And has not answered yet.
     bool answers = false;
     uint64_t asked_news = 0;
@@ -58,6 +68,9 @@ class NoteWatch {
     bool has_lineage = false;  ///< Whether it has taken the offer's.
     Instant refuses_since = never;
     std::optional<Noted> answer;
+    LogPlace taken;  ///< The furthest, in the offer's lineage.
+
+    bool is_other_than(const Holders& holders) const { return name != holders[0] && name != holders[1]; }
   };
 
   void ask(Host& host);
@@ -66,6 +79,8 @@ class NoteWatch {
   std::vector<Host> hosts_;
   std::vector<size_t> host_of_;  ///< By NodeId.
   Instant next_round_{};
+  LogPlace hurried_;  ///< It is offered to more hosts at `next_hurry_`.
+  Instant next_hurry_{};
   bool is_seeking_ = false;
   std::optional<Lineage> completed_;  ///< What `whole_` was made from, unless a note has come since.
   Lineage whole_;

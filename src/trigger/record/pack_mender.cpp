@@ -133,7 +133,7 @@ void PackMender::begin(Case& pack) {
 
 void PackMender::on_copies(const BlobRef& pack, const std::vector<StorageId>& holders) {
   for (const StorageId other : holders) {
-    if (blobs_.are_apart(std::array{holders.front(), other})) {
+    if (blobs_.suffice(holders.front(), other)) {
       end({pack.id, pack.size, pack.checksum, holders.front(), other}, Case::State::mended);
       return;
     }

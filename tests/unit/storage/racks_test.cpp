@@ -107,6 +107,13 @@ class RackedStorage : public SimulatedStorage {
     }
     client = new_client();
   }
+  /// Leaves them on the first two of three nodes, which share a rack, and the third down.
+  void write_before_racks_are_set(int count) {
+    world(2).crash();
+    write(count);
+    restart_in("aab");
+    world(2).crash();
+  }
   /// The fewest racks that any blob lies in, on the disks of nodes that run.
   size_t fewest_racks() {
     size_t fewest = SIZE_MAX;
@@ -161,12 +168,21 @@ TEST(Racks, HedgedCopiesKeepToTwoRacks) {
   }
 }
 
-TEST(Racks, AShortStallOfTheOtherRackIsWaitedFor) {
+TEST(Racks, AStallOfTheOtherRackIsWaitedFor) {
   RackedStorage storage("aab");
   storage.use_builder();
   storage.world(2).pause();
-  storage.loop.after(1s, [&] { storage.world(2).resume(); });
+  storage.loop.after(8s, [&] { storage.world(2).resume(); });
   EXPECT_EQ(storage.write(100), 0);
+}
+
+TEST(Racks, OneRackDoesOnceTheOthersAreRetired) {
+  RackedStorage storage("aab", "abc");
+  storage.use_builder();
+  storage.retire(2);
+  storage.world(2).crash();
+  storage.loop.run_for(1s);
+  EXPECT_EQ(storage.write(20), 20);
 }
 
 TEST(Racks, ABuilderLooksPastItsPartnersForAnotherRack) {
@@ -183,8 +199,11 @@ TEST(Racks, ABuilderFindsTheLastHostsWithoutDiallingAllAtOnce) {
   RackedStorage storage(racks_of(10, 15));
   const PartnerOrder order = partner_order(storage.config, storage.config.nodes_of(Role::builder)[0]);
   storage.leader->world.pause();
-  for (const StorageHost& host : std::span(order.hosts).subspan(1, 148)) {
-    storage.restart(host[0].value, [](SimDisk& disk) { disk.conditions.hung = true; });
+  const StorageHost& last_in_another_rack = order.hosts[135];
+  for (const StorageHost& host : std::span(order.hosts).subspan(1)) {
+    if (host != last_in_another_rack) {
+      storage.restart(host[0].value, [](SimDisk& disk) { disk.conditions.hung = true; });
+    }
   }
   storage.use_builder();
   EXPECT_FALSE(storage.within(5s, [&] {
@@ -196,7 +215,7 @@ TEST(Racks, ABuilderFindsTheLastHostsWithoutDiallingAllAtOnce) {
   EXPECT_LT(storage.longest_wait(), 1600ms);
 }
 
-TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
+TEST(Racks, WithNoOtherRackOfDataHostsTheControlHostsTakeTheCopies) {
   using Fault = std::function<void(RackedStorage&, uint32_t)>;
   for (const Fault& fault : std::vector<Fault>{
            [](RackedStorage& storage, uint32_t node) { storage.world(node).crash(); },
@@ -212,13 +231,9 @@ TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
     for (const uint32_t node : {3, 4, 5}) {
       fault(storage, node);
     }
-    EXPECT_EQ(storage.write(150), 150);
+    EXPECT_EQ(storage.write(150), 0);
     EXPECT_LT(storage.longest_wait(), 1600ms);
     EXPECT_LT(storage.blobs.back().took, 100ms) << "only the first packs wait for the rack";
-    storage.loop.run_for(1s);
-    // The local node may know only of the partner that a pack was first meant for.
-    EXPECT_EQ(*storage.metric(1, "single_rack_blobs") + *storage.metric(2, "single_rack_blobs"), 150);
-    EXPECT_EQ(*storage.metric(6, "stored_blobs"), 0) << "control hosts are spared";
 
     storage.leader->world.resume();
     for (const uint32_t node : {3, 4, 5}) {
@@ -287,9 +302,8 @@ TEST(Racks, OldPacksGainOneCopyWhenRacksAreFirstSetAndNoneAtLaterStarts) {
 }
 
 TEST(Racks, APackThatWasMovedDoesNotGoBackToItsOldPartner) {
-  RackedStorage storage("aab");
-  storage.world(2).crash();
-  EXPECT_EQ(storage.write(20), 20);
+  RackedStorage storage("abc");
+  storage.write_before_racks_are_set(20);
   storage.start(2);
   EXPECT_TRUE(storage.counts_none_within(10s));
   storage.restart(0);
@@ -310,9 +324,8 @@ TEST(Racks, OldPagesSpreadOverThreeRacks) {
 }
 
 TEST(Racks, ACheckLooksBeyondTheNamedNodesForASecondRack) {
-  RackedStorage storage("aab");
-  storage.world(2).crash();
-  EXPECT_EQ(storage.write(1), 1);
+  RackedStorage storage("abc");
+  storage.write_before_racks_are_set(1);
   EXPECT_TRUE(storage.is_found_in_one_rack(storage.blobs[0]));
   storage.start(2);
   EXPECT_TRUE(storage.counts_none_within(10s));
