@@ -28,6 +28,7 @@ hold_s = 0.1
 source = "udp"
 [cluster]
 dir = "state"
+same_disk = true
 base_port = {base_port}
 readouts = 1
 builders = 1

@@ -1,6 +1,6 @@
 # One host's restart took a waiting edit into use
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -9,6 +9,8 @@ while `status` said that the edit still waited.
 
 **Cause.** A starting host followed the leader only if the detector, the nodes or their addresses differed.
 
-**Tried.** Following the leader whenever a key differs that `pluck apply` cannot change passes the test. Most other tests of edits have yet to be run with that.
+**Fix.** It follows the leader whenever its own configuration differs in a key that `pluck apply` cannot change, by the comparison that `status` uses.
 
 **Test.** The first of `test_a_host_follows_the_running_cluster.py`.
+
+**Cost.** Such a key can no longer be changed host by host under a running leader. The manual never allowed that.

@@ -1,13 +1,17 @@
 # Another user's read locks stop the cluster
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the guards.
 
 **How it showed.** A local user without credentials opened two lock files for reading, and locked them. The host's note was written no more, and a node that died was not restarted.
 
-**Likely cause.** All may read the lock files (`note/note_file.cpp`, `launch/process_lock.cpp`), and the holder of any lock is taken for the node.
+**Cause.** All could read the lock files, and whoever can read a file can lock it. The same held for the two folders that `up` and `down` locked, so any user could block those commands too.
 
-**Fix.** Not tried yet.
+**Fix.** Only what others cannot open is locked. The folder `locks` is closed to them, and `up` and `down` lock that. The locks of the note and of `in-force` are files that only the owner can read.
 
-**Test.** `test_another_user_cannot_freeze_a_hosts_note` and `test_another_user_cannot_keep_a_node_from_starting` in `test_outsiders_cannot_stop_a_cluster.py` are expected to fail.
+Another user can still take a dead node's port, or a storage node's socket name, and lock a run's folder in an archive that they can read, which makes `pluck archive` wait.
+
+**Tests.** The last three of `test_outsiders_cannot_stop_a_cluster.py`.
+
+**Cost.** `pluck nodes` shows processes only to the cluster's user and to root, and says so to others.

@@ -85,7 +85,9 @@ void print(const Finding& finding, bool json) {
 
 Findings check_file(const Config& config, const Result<Host>& host, const std::filesystem::path& file) {
   if (host && !copy_in_force(config.dir, file)) {
-    if (const Result<> kept = check_for_stranded_data(*host, file); !kept) {
+    if (const Result<> kept =
+            check_for_stranded_data(*host, file).and_then([&] { return check_one_disk_is_meant(*host); });
+        !kept) {
       return {{"file", Verdict::fault, kept.error().message}};
     }
   }

@@ -99,7 +99,7 @@ Result<> run_node(const Config& config, const std::filesystem::path& config_file
   }
   exit_on_request();
   set_up_heap(node.role);
-  PLUCK_TRY(hold_lock(lock_file(config, node.name)));
+  PLUCK_TRY(hold_lock_of(config, node.name));
   wear_badge(node.name, config_file, config);
   return prepare_and_run(host, node, config_file, lock).map_error([&](Error error) {
     std::ofstream(error_file(config, node)) << error.message;

@@ -1,5 +1,7 @@
 // pluck nodes
 
+#include <unistd.h>
+
 #include "cli/command_line.h"
 #include "client/client.h"
 #include "launch/host.h"
@@ -33,6 +35,10 @@ void print_row(std::string_view name, std::string_view host, std::string_view ad
 }
 
 Result<> list_nodes(const Config& config, bool json) {
+  if (access(lock_dir(config).c_str(), X_OK) != 0 && errno == EACCES) {
+    fmt::print(stderr, "pluck: no processes are listed, since only the owner of {} can see them\n",
+               lock_dir(config).native());
+  }
   const std::optional<NodeId> leader = find_leader(config);
   if (!json) {
     print_row("NAME", "HOST", "ADDRESS", "PID", "FOLDER");

@@ -1,8 +1,10 @@
 #include "config/copied_folder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "config/in_force.h"
+#include "net/address_book.h"
 
 namespace pluck {
 namespace {
@@ -39,6 +41,17 @@ bool listens_elsewhere(const Config& in_force, const fs::path& file) {
                                         proposal->config.nodes_of(Role::trigger), is_moved);
 }
 
+bool has_a_hosts_address(const Config& config) {
+  asio::io_context io;
+  std::set<std::string_view> tried;
+  return std::ranges::any_of(config.nodes, [&](const Node& node) {
+    return tried.insert(node.address).second &&
+           listening_address(config, node).and_then([&](const auto& address) {
+             return listen_at(io, {address, 0});
+           });
+  });
+}
+
 std::string ways_out(const Config& config) {
   const auto is_outside = [&](const Node& node) { return node.dir.parent_path() != config.dir; };
   const bool names_disks = std::ranges::any_of(config.nodes_of(Role::storage), is_outside);
@@ -60,6 +73,17 @@ Result<> check_not_a_duplicate(const HostCopy& copy, const fs::path& file) {
       "{} is a copy of {}, and commands in it would act on that cluster.\n{} If it replaces the original, "
       "rename or delete that.",
       copy.config.dir.native(), copy.origin.dir.native(), ways_out(copy.config));
+}
+
+Result<> check_not_taken_away(const CopyOrigin& origin, const Config& config) {
+  if (!has_been_carried(origin, config.dir) || origin.machine == machine_identity() ||
+      has_a_hosts_address(config)) {
+    return {};
+  }
+  return bad_input(
+      "{} is a copy from another machine, and this one has none of the hosts' addresses, so commands would "
+      "act on the original.\n{} If this machine replaces a host, give it that host's address first.",
+      config.dir.native(), ways_out(config));
 }
 
 Result<> check_is_same_cluster(const HostCopy& in_force, const fs::path& file) {

@@ -13,6 +13,7 @@
 
 #include "config/parse.h"
 #include "core/files.h"
+#include "core/private_folder.h"
 #include "format/codec.h"
 #include "format/configuration.h"
 
@@ -25,6 +26,7 @@ constexpr std::string_view in_force_suffix = ".copy";
 constexpr std::string_view ended_suffix = ".down";
 /// The package's cluster.dir. Its service cannot leave a link beside its file in /etc, and leaves it here.
 constexpr std::string_view packaged_dir = "/var/lib/pluck";
+constexpr std::string_view links_in_home = ".local/state/pluck";
 
 struct Contents {
   ConfigSource source;
@@ -35,6 +37,9 @@ struct Contents {
 
   Since<4> version_4;
   uint64_t folder_number = 0;
+
+  Since<5> version_5;
+  Checksum machine{};
 };
 
 struct Envelope {
@@ -84,27 +89,39 @@ std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const 
     return std::nullopt;
   }
   config->standing = contents.standing;
-  return HostCopy{
-      std::move(*config), std::move(contents.settled), {contents.file, contents.dir, contents.folder_number}};
+  return HostCopy{std::move(*config),
+                  std::move(contents.settled),
+                  {contents.file, contents.dir, contents.folder_number, contents.machine}};
 }
 
-/// Where the file's hidden link may lie, the usual place first.
-std::array<fs::path, 2> links_of(const fs::path& file) {
+/// Where the file's hidden link may lie, in the order in which they are tried.
+std::vector<fs::path> links_of(const fs::path& file) {
   const std::string name = fmt::format(".{}.in-force", file.filename().native());
-  return {file.parent_path() / name, fs::path(packaged_dir) / name};
+  std::vector<fs::path> links{file.parent_path() / name, fs::path(packaged_dir) / name};
+  if (const char* home = std::getenv("HOME"); home != nullptr && fs::path(home).is_absolute()) {
+    links.push_back(fs::path(home) / links_in_home /
+                    fs::path(full_path_of(file)).parent_path().relative_path() / name);
+  }
+  return links;
 }
 
 void leave_link(const fs::path& file, const fs::path& dir) {
   const auto make = [&](const fs::path& link) {
     std::error_code error;
     if (fs::read_symlink(link, error) != copies_dir(dir)) {
+      if (link.parent_path() != packaged_dir) {
+        fs::create_directories(link.parent_path(), error);
+      }
       fs::remove(link, error);
       fs::create_directory_symlink(copies_dir(dir), link, error);
     }
     return !error;
   };
-  if (const auto [beside, packaged] = links_of(file); !make(beside)) {
-    make(packaged);
+  if (std::ranges::none_of(links_of(file), make)) {
+    spdlog::warn(
+        "neither the folder of {} nor $HOME can be written, so no later start can tell if cluster.dir "
+        "has been changed without moving {}",
+        file.native(), dir.native());
   }
 }
 
@@ -122,9 +139,12 @@ std::vector<fs::path> linked_dirs(const fs::path& file) {
 }
 
 fs::path link_to(const fs::path& dir, const fs::path& file) {
-  std::error_code absent;
-  const auto [beside, packaged] = links_of(file);
-  return fs::read_symlink(beside, absent) == copies_dir(dir) ? beside : packaged;
+  for (const fs::path& link : links_of(file)) {
+    if (std::error_code absent; fs::read_symlink(link, absent) == copies_dir(dir)) {
+      return link;
+    }
+  }
+  return {};
 }
 
 /// Where the copy may be, judging also by any line that sets a `dir`.
@@ -149,9 +169,12 @@ bool revive(const fs::path& copy, const ConfigSource& source) {
 
 /// Several hosts may share a machine and a folder.
 Result<> with_copies_locked(const fs::path& dir, absl::FunctionRef<Result<>()> work) {
+  const fs::path file = copies_dir(dir) / "lock";
+  // Without inodes it cannot be made, and the host must still go down and come up.
+  const bool is_made = close(open_private_lock(file)) == 0;
   Result<> result;
-  PLUCK_TRY(with_file(copies_dir(dir), "lock", [&](int folder) {
-    if (flock(folder, LOCK_EX) != 0) {
+  PLUCK_TRY(with_file(is_made ? file : copies_dir(dir), "lock", [&](int lock) {
+    if (flock(lock, LOCK_EX) != 0) {
       return false;
     }
     result = work();
@@ -169,6 +192,14 @@ fs::path copies_dir(const fs::path& dir) {
 uint64_t folder_number(const fs::path& dir) {
   struct stat folder{};
   return stat(copies_dir(dir).c_str(), &folder) == 0 ? folder.st_ino : 0;
+}
+
+Checksum machine_identity() {
+  constexpr size_t most_bytes = 256;
+  // Machines that were made from one image may share the first.
+  const std::string names = read_if_there("/etc/machine-id", most_bytes).value_or("") +
+                            read_if_there("/proc/sys/kernel/hostname", most_bytes).value_or("");
+  return checksum(std::as_bytes(std::span(names)));
 }
 
 std::string full_path_of(const fs::path& config_file) {
@@ -237,6 +268,21 @@ std::optional<LinkedCopy> linked_copy(const fs::path& file, const fs::path& pres
   return std::nullopt;
 }
 
+std::optional<BrokenLink> broken_link(const fs::path& file) {
+  for (const fs::path& link : links_of(full_path_of(file))) {
+    std::error_code absent;
+    if (const fs::path copies = fs::read_symlink(link, absent); !absent) {
+      return fs::exists(copies, absent) ? std::nullopt
+                                        : std::optional(BrokenLink{link, copies.parent_path()});
+    }
+    // It would have been left here, so a later one is another file's.
+    if (access(link.parent_path().c_str(), W_OK) == 0) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
 Result<> check_copy_is_readable(const fs::path& dir, const fs::path& file) {
   struct stat folder{};
   const fs::path copy = copy_path(dir, file);
@@ -254,6 +300,7 @@ Result<> store_copy(const Config& config, const fs::path& file) {
   return with_copies_locked(config.dir, [&]() -> Result<> {
     Contents contents{config.source, full_path_of(file), config.dir, config.standing, config.source.places};
     contents.folder_number = folder_number(config.dir);
+    contents.machine = machine_identity();
     if (config.standing != Standing::in_force) {
       contents.settled = latest_copy(config.dir, file).value_or(HostCopy{}).settled;
     }

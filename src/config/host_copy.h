@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/config.h"
 #include "core/result.h"
 
@@ -24,11 +25,13 @@ struct CopyOrigin {
   std::filesystem::path file;
   std::filesystem::path dir;
   uint64_t folder_number = 0;  ///< 0 if it is not known.
+  Checksum machine{};          ///< Likewise.
 };
 
 std::filesystem::path copies_dir(const std::filesystem::path& dir);
 /// The inode of copies_dir(), which a move within its disk keeps and `cp` does not. 0 if there is none.
 uint64_t folder_number(const std::filesystem::path& dir);
+Checksum machine_identity();
 
 struct HostCopy {
   Config config;
@@ -56,6 +59,14 @@ struct LinkedCopy {
 /// whether or not it is in force. The linked folder is also found if it has been moved into `present_dir`.
 std::optional<LinkedCopy> linked_copy(const std::filesystem::path& file,
                                       const std::filesystem::path& present_dir);
+
+struct BrokenLink {
+  std::filesystem::path link;
+  std::filesystem::path dir;  ///< The cluster.dir that it led into.
+};
+
+/// The file's hidden link, if what it led to is gone.
+std::optional<BrokenLink> broken_link(const std::filesystem::path& file);
 
 /// Fails if the user who owns `dir` may not read the copy in force, which must not be taken for none. Other
 /// users only run clients, and can go by the file.

@@ -38,6 +38,7 @@ std::vector<Difference> compare(const KeyValues& in_force, const KeyValues& prop
 Result<LoadedConfig> load_from(HostCopy copy, const fs::path& file) {
   PLUCK_TRY(check_not_a_duplicate(copy, file));
   PLUCK_TRY(check_is_same_cluster(copy, file));
+  PLUCK_TRY(check_not_taken_away(copy.origin, copy.config));
   return LoadedConfig{std::move(copy.config), true};
 }
 
@@ -59,6 +60,7 @@ Result<LoadedConfig> find_config(const fs::path& file) {
     PLUCK_TRY(check_not_a_duplicate(*copy, file));
     config = parse_source({*text, copy->settled}, file);
     PLUCK_TRY(config);
+    PLUCK_TRY(check_not_taken_away(copy->origin, *config));
     config->standing = copy->settled.empty() ? Standing::first_proposal : Standing::proposal;
     return LoadedConfig{std::move(*config)};
   }
@@ -90,6 +92,13 @@ Result<Config> config_from(const KnownConfiguration& known, const Config& own, c
 bool must_follow(const Config& own, const KnownConfiguration& known) {
   const bool knows_better = own.standing == Standing::first_proposal && known.standing != own.standing;
   return (known.is_logged || knows_better) && known.shape != shape_of(own);
+}
+
+bool takes_a_restart(const Config& in_force, const ConfigSource& proposed, const fs::path& file) {
+  const Result<ParsedConfig> present = parse_values(in_force.source, file, in_force.dir);
+  const Result<ParsedConfig> next = parse_values(proposed, file, in_force.dir);
+  return present && next &&
+         !std::ranges::all_of(compare(present->values, next->values), &Difference::is_live);
 }
 
 Result<Proposal> read_proposal(const Config& in_force, const fs::path& file) {

@@ -38,6 +38,9 @@ struct Difference {
   bool is_live() const { return key.starts_with("selection."); }
 };
 
+/// Whether the two differ in more than `pluck apply` can change.
+bool takes_a_restart(const Config& in_force, const ConfigSource& proposed, const std::filesystem::path& file);
+
 /// The file as it is now, beside a configuration in force.
 struct Proposal {
   Config config;  ///< Its nodes keep the numbers and ports that they have.

@@ -73,6 +73,7 @@ void read_cluster(Section& section, Config& config) {
   config.layout = static_cast<LinkLayout>(section.choice("layout", {"by_module", "striped"}, 0));
   config.credit_bytes = section.integer("credit_bytes", {0, int64_t{1} << 40}, 0);
   config.storage_quota_bytes = section.integer("storage_quota_bytes", {0, int64_t{1} << 60}, 0);
+  config.same_disk = section.flag("same_disk", false);
 }
 
 LinkFault read_fault(Section& section, const Geometry& detector) {

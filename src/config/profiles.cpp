@@ -69,6 +69,8 @@ base_port = {base_port}
 {layout}
 # The most that each storage node keeps; 0 is what its disk holds.
 # storage_quota_bytes = 0
+# Whether both copies of real links' records may lie on one disk, as on a test stand.
+# same_disk = false
 
 [selection]
 # The activity selector ignores hits with less charge.

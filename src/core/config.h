@@ -175,6 +175,8 @@ struct Config {
   uint64_t credit_bytes = 0;
   /// The most that one storage node stores, or 0 for what its disk holds.
   uint64_t storage_quota_bytes = 0;
+  /// Whether all storage nodes may share one disk although the links are real.
+  bool same_disk = false;
 
   std::filesystem::path dir;
   LinkLayout layout = LinkLayout::by_module;

@@ -1,5 +1,6 @@
 #include "core/private_folder.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -45,6 +46,15 @@ Result<> make_private_folder(const fs::path& folder) {
     }
   }
   return failure("cannot create {}: {}", folder.native(), std::strerror(errno));
+}
+
+int open_private_lock(const fs::path& file) {
+  constexpr mode_t own = S_IRUSR | S_IWUSR;
+  const int lock = ::open(file.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, own);
+  if (struct stat status{}; ::fstat(lock, &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    ::fchmod(lock, own);
+  }
+  return lock;
 }
 
 Result<> check_not_squatted(const fs::path& path) {

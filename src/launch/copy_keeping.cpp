@@ -18,14 +18,15 @@ bool has_many_hosts(const Config& config) {
   return std::ranges::any_of(config.nodes, is_elsewhere);
 }
 
-/// A host must also listen where the leader looks for it. The log's addresses need not be those, after a
-/// start with new ones that no clean `pluck down` went before.
+/// A host must also take no edit on its own, and listen where the leader looks for it. The log's addresses
+/// need not be those, after a start with new ones that no clean `pluck down` went before.
 bool host_must_follow(const Config& own, const KnownConfiguration& known, const fs::path& file) {
   if (must_follow(own, known)) {
     return true;
   }
-  return known.addresses && known.addresses != addresses_of(own) &&
-         config_from(known, own, file).map(addresses_of) == *known.addresses;
+  const Result<Config> logged = config_from(known, own, file);
+  return logged && known.addresses == addresses_of(*logged) &&
+         (known.addresses != addresses_of(own) || takes_a_restart(*logged, own.source, file));
 }
 
 /// Whether hosts could not work together with the two.
@@ -105,6 +106,7 @@ Result<> check_before_start(const Host& host, const fs::path& file) {
     return check_for_data_moved_ahead(host, file, /*may_be_copied=*/true);
   }
   PLUCK_TRY(check_takes_no_edit_in_a_run(host, file));
+  PLUCK_TRY(check_one_disk_is_meant(host));
   PLUCK_TRY(check_for_stranded_data(host, file));
   return check_for_data_moved_ahead(host, file);
 }

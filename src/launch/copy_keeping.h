@@ -21,8 +21,9 @@ struct Start {
 Result<Start> begin_start(const std::filesystem::path& dir, const std::filesystem::path& file,
                           Duration limit);
 
-/// Fails if the start would leave data behind, now or when an edit that waits is taken. It must come before
-/// anything is made in cluster.dir, which may be where the operator is told to move the old folder.
+/// Fails if the start would leave data behind, now or when an edit that waits is taken, or would take up a
+/// file that is not safe. It must come before anything is made in cluster.dir, which may be where the
+/// operator is told to move the old folder.
 Result<> check_before_start(const Host& host, const std::filesystem::path& file);
 
 /// Makes the host's copy, unless one is in force.

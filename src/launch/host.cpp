@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <fmt/ranges.h>
 #include <ifaddrs.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,6 +16,7 @@
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "note/note_file.h"
+#include "storage/mount_guard.h"
 #include "storage/shared_disk.h"
 
 namespace pluck {
@@ -86,6 +88,21 @@ bool is_listed(const Config& config, const std::string& host, std::vector<Storag
   return note && std::ranges::count((*note).*list, StorageId{node.index}) > 0;
 }
 
+/// Those in service, or none if another host has any.
+std::vector<const Node*> storage_if_all_here(const Host& host) {
+  std::vector<const Node*> in_service;
+  for (const Node& node : host.config().nodes_of(Role::storage)) {
+    if (is_noted_retired(host, node)) {
+      continue;
+    }
+    if (node.host != host.name()) {
+      return {};
+    }
+    in_service.push_back(&node);
+  }
+  return in_service;
+}
+
 }  // namespace
 
 Host::Host(const Config& config, std::string name) : config_(&config), name_(std::move(name)) {
@@ -107,8 +124,21 @@ Result<Host> Host::find(const Config& config, const std::string& name) {
   return guess_host(config).map([&](std::string guess) { return Host(config, std::move(guess)); });
 }
 
+std::filesystem::path lock_dir(const std::filesystem::path& dir) {
+  return dir / "locks";
+}
+
 std::filesystem::path lock_dir(const Config& config) {
-  return config.dir / "locks";
+  return lock_dir(config.dir);
+}
+
+Result<> hold_lock_of(const Config& config, const std::string& process) {
+  std::error_code ignored;
+  std::filesystem::create_directories(config.dir, ignored);
+  // Some filesystems have no modes, and 2f0afab left the folder open.
+  mkdir(lock_dir(config).c_str(), S_IRWXU);
+  chmod(lock_dir(config).c_str(), S_IRWXU);
+  return hold_lock(lock_file(config, process));
 }
 
 std::filesystem::path log_dir(const Config& config) {
@@ -150,17 +180,30 @@ std::optional<pid_t> pid_of(const Config& config, const Node& node) {
 }
 
 Result<> check_second_disk(const Host& host) {
-  std::vector<const Node*> in_service;
-  for (const Node& node : host.config().nodes_of(Role::storage)) {
-    if (is_noted_retired(host, node)) {
-      continue;
-    }
-    if (node.host != host.name()) {
-      return {};
-    }
-    in_service.push_back(&node);
+  const std::vector<const Node*> nodes = storage_if_all_here(host);
+  const std::optional<std::string> disk = only_disk_of(host.config(), nodes);
+  if (disk && is_meant_to_have_own_disk(host.config(), *nodes.front())) {
+    return failure(
+        "all of storage_dirs lie on the disk {}, so nothing could be saved twice; mount a disk for each. "
+        "To try Pluck on one disk, list the same folder for every node, and move the nodes' folders into it.",
+        *disk);
   }
-  return check_second_disk(host.config(), in_service);
+  return {};
+}
+
+Result<> check_one_disk_is_meant(const Host& host) {
+  const Config& config = host.config();
+  if (config.links.are_simulated() || config.same_disk) {
+    return {};
+  }
+  if (const std::optional<std::string> disk = only_disk_of(config, storage_if_all_here(host))) {
+    return bad_input(
+        "the links are real, and all storage nodes lie on the disk {}, whose loss would take every record. "
+        "Give storage_dirs folders on separate disks, or use several hosts. If one disk is meant, as on a "
+        "test stand, set `same_disk = true` in [cluster].",
+        *disk);
+  }
+  return {};
 }
 
 }  // namespace pluck

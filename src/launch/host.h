@@ -40,10 +40,14 @@ class Host {
   std::vector<const Node*> nodes_;
 };
 
+/// Whoever may read a file can lock it, so this is closed to other users.
+std::filesystem::path lock_dir(const std::filesystem::path& dir);
 std::filesystem::path lock_dir(const Config& config);
 std::filesystem::path log_dir(const Config& config);
 /// `process` is a node's name or Host::supervisor().
 std::filesystem::path lock_file(const Config& config, const std::string& process);
+/// As hold_lock(), on that file.
+Result<> hold_lock_of(const Config& config, const std::string& process);
 std::filesystem::path log_file(const Config& config, const std::string& process);
 /// Holds the error with which the node last gave up, until it is started again.
 std::filesystem::path error_file(const Config& config, const Node& node);
@@ -52,6 +56,8 @@ std::filesystem::path error_file(const Config& config, const Node& node);
 bool is_noted_retired(const Host& host, const Node& node);
 /// Fails if this is the only storage host, and its `storage_dirs` all lie on one disk.
 Result<> check_second_disk(const Host& host);
+/// Fails if real links' records would have both copies on one disk, and the file does not allow that.
+Result<> check_one_disk_is_meant(const Host& host);
 /// Whether `up` neither starts the node nor waits for it, unless the cluster calls for it.
 bool is_left_out(const Config& config, const Node& node);
 

@@ -7,12 +7,15 @@
 
 #include <cerrno>
 
+#include "launch/host.h"
 #include "launch/process.h"
 
 namespace pluck {
 
 Result<LaunchLock> LaunchLock::take(const std::filesystem::path& dir, Purpose purpose, Duration limit) {
-  LaunchLock lock(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::error_code absent;
+  const std::filesystem::path folder = exists(lock_dir(dir), absent) ? lock_dir(dir) : dir;
+  LaunchLock lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const auto is_free = [&] {
     return flock(lock.folder_, (purpose == Purpose::start ? LOCK_EX : LOCK_SH) | LOCK_NB) == 0 ||
            errno != EWOULDBLOCK;

@@ -9,8 +9,8 @@
 namespace pluck {
 
 /// Keeps a start and a `pluck down` on one cluster folder apart. Otherwise `down` could delete the rings that
-/// new nodes have just opened. It locks the folder itself, so it needs no room on the disk. A folder that
-/// does not exist has no nodes, and needs no lock.
+/// new nodes have just opened. It locks a folder, so it needs no room on the disk. That is lock_dir(), or the
+/// cluster's until a node has made that. A folder that does not exist has no nodes, and needs no lock.
 class LaunchLock {
  public:
   /// Hosts that share a machine start one at a time, and may go down together.

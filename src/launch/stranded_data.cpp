@@ -6,6 +6,8 @@
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "storage/bookmark_file.h"
+#include "storage/mount_guard.h"
+#include "storage/stamp_file.h"
 
 namespace pluck {
 namespace {
@@ -80,21 +82,89 @@ Result<> check_still_used(const Host& host, const fs::path& config_file, const s
   return {};
 }
 
+/// Whether a history that has got to `place` has been at `earlier`, or has given it up.
+bool has_passed(const Lineage& lineage, LogPlace place, const LogPosition& earlier) {
+  return lineage.explains(earlier) && (lineage.position(place).era != earlier.era || place >= earlier.place);
+}
+
+/// By the stamps. Those lag by some seconds, so also by the bookmarks if both folders have one.
+bool is_behind(const Config& config, const Node& node, const Config& earlier, const Node& earlier_node) {
+  const std::vector<FolderStamp> stamps = read_stamps(blob_folder(node));
+  for (const FolderStamp& old : read_stamps(blob_folder(earlier_node))) {
+    if (std::ranges::none_of(stamps, [&](const FolderStamp& stamp) {
+          return has_passed(stamp.orders.lineage, stamp.orders.as_of, old.orders.position());
+        })) {
+      return true;
+    }
+  }
+  const std::optional<Bookmark> mark = read_bookmark(bookmark_path(config, node));
+  const std::optional<Bookmark> old = read_bookmark(bookmark_path(earlier, earlier_node));
+  return mark && old && mark->position().era == old->position().era && mark->acknowledged < old->acknowledged;
+}
+
+Result<> check_not_behind(const Host& host, const fs::path& config_file, const LinkedCopy& linked) {
+  for (const Node* node : host.nodes()) {
+    const std::optional<NodeId> id = linked.config.find_node(node->name);
+    if (!id || node->role != Role::storage) {
+      continue;
+    }
+    const Node& old = linked.config.node(*id);
+    if (old.dir != node->dir && !is_left_out(linked.config, old) &&
+        is_behind(host.config(), *node, linked.config, old)) {
+      return bad_input(
+          "{} now sets cluster.dir to {}, but that lacks what {} has saved in {}. It is an older copy, or "
+          "another cluster's. Change it back, or copy the folder anew. To go on without the data in {}, "
+          "delete {}.",
+          config_file.native(), host.config().dir.native(), node->name, old.dir.native(),
+          linked.config.dir.native(), linked.lead.native());
+    }
+  }
+  return {};
+}
+
+/// With the old folder gone, the new one must show that it has been a cluster's.
+Result<> check_not_mislaid(const Host& host, const fs::path& config_file) {
+  const fs::path& dir = host.config().dir;
+  const std::optional<BrokenLink> broken = broken_link(config_file);
+  const auto has_records = [](const Node* node) {
+    return node->role == Role::storage && has_data(node->dir);
+  };
+  if (!broken || broken->dir == dir || has_data(copies_dir(dir)) ||
+      std::ranges::any_of(host.nodes(), has_records)) {
+    return {};
+  }
+  return bad_input(
+      "this cluster's data was in {}, which is gone, and {} now sets cluster.dir to {}, which has none. Set "
+      "it "
+      "to where that folder is now. To begin another cluster there, delete {}.",
+      broken->dir.native(), config_file.native(), dir.native(), broken->link.native());
+}
+
+Result<> check_change_of_dir(const Host& host, const fs::path& config_file) {
+  const std::optional<LinkedCopy> linked = linked_copy(config_file, host.config().dir);
+  if (!linked) {
+    return check_not_mislaid(host, config_file);
+  }
+  if (linked->config.dir == host.config().dir) {
+    return {};
+  }
+  if (check_still_used(host, config_file, folders_in_service(host, linked->config))) {
+    return check_not_behind(host, config_file, *linked);
+  }
+  const bool is_inside = linked->config.dir.parent_path() == host.config().dir;
+  return bad_input(
+      "{} has this cluster's data, but {} now sets cluster.dir to {}. {} "
+      "To begin another cluster there, delete {}.",
+      linked->config.dir.native(), config_file.native(), host.config().dir.native(),
+      is_inside ? "Set it to that folder, or move what is in it up by one level."
+                : "Change it back, or move the folder.",
+      linked->lead.native());
+}
+
 }  // namespace
 
 Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
-  const std::optional<LinkedCopy> linked = linked_copy(config_file, host.config().dir);
-  if (linked && linked->config.dir != host.config().dir &&
-      !check_still_used(host, config_file, folders_in_service(host, linked->config))) {
-    const bool is_inside = linked->config.dir.parent_path() == host.config().dir;
-    return bad_input(
-        "{} has this cluster's data, but {} now sets cluster.dir to {}. {} "
-        "To begin another cluster there, delete {}.",
-        linked->config.dir.native(), config_file.native(), host.config().dir.native(),
-        is_inside ? "Set it to that folder, or move what is in it up by one level."
-                  : "Change it back, or move the folder.",
-        linked->lead.native());
-  }
+  PLUCK_TRY(check_change_of_dir(host, config_file));
   return check_still_used(host, config_file, earlier_folders(host, config_file));
 }
 

@@ -197,7 +197,7 @@ Result<> supervise(const Host& host, const Launcher& launcher) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     PLUCK_TRY(hold_lock(attachment_lock(host)));
   }
-  PLUCK_TRY(hold_lock(lock_file(host.config(), host.supervisor())));
+  PLUCK_TRY(hold_lock_of(host.config(), host.supervisor()));
 
   wear_badge(host.supervisor(), launcher.config_file, host.config());
   for (Result<Config> config = host.config();; config = load_config(launcher.config_file)) {

@@ -1,7 +1,6 @@
 #include "note/note_file.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -11,6 +10,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "core/files.h"
+#include "core/private_folder.h"
 #include "format/envelope.h"
 
 namespace pluck {
@@ -63,7 +63,7 @@ Result<std::optional<HostNote>> read_note(const std::filesystem::path& path) {
 }
 
 Noted consult_note(const std::filesystem::path& path, const std::optional<HostNote>& offer) {
-  const int lock = offer ? open((path.native() + ".lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666) : -1;
+  const int lock = offer ? open_private_lock(path.native() + ".lock") : -1;
   const absl::Cleanup unlock = [lock] { close(lock); };
   // The holder may be frozen, so nobody waits. A filesystem without locks still gets its note.
   const bool may_write = lock >= 0 && (flock(lock, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK);

@@ -38,12 +38,11 @@ SharedDisk SharedDisk::judge(const Config& config, const StorageOrders& orders, 
   return {sharers, std::ranges::min(sharers) < self, alarm};
 }
 
-Result<> check_second_disk(const Config& config, std::span<const Node* const> storage_nodes) {
+std::optional<std::string> only_disk_of(const Config& config, std::span<const Node* const> storage_nodes) {
   const MountTable mounts;
   std::map<std::string, size_t> users;
   for (const Node* node : storage_nodes) {
-    if (const auto point = checked_mount_point(config, *node);
-        point && is_meant_to_have_own_disk(config, *node)) {
+    if (const auto point = checked_mount_point(config, *node)) {
       for (const std::string& disk : mounts.disks_under(*point)) {
         ++users[disk];
       }
@@ -51,14 +50,10 @@ Result<> check_second_disk(const Config& config, std::span<const Node* const> st
   }
   for (const auto& [disk, count] : users) {
     if (count > 1 && count == storage_nodes.size()) {
-      return failure(
-          "all of storage_dirs lie on the disk {}, so nothing could be saved twice; mount a disk for each. "
-          "To try Pluck on one disk, list the same folder for every node, and move the nodes' folders into "
-          "it.",
-          disk);
+      return disk;
     }
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace pluck

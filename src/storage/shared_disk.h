@@ -24,7 +24,7 @@ struct SharedDisk {
                           std::span<const Disk::Neighbour> neighbours);
 };
 
-/// Fails if these nodes of this host are meant to have disks of their own, and all have the same.
-Result<> check_second_disk(const Config& config, std::span<const Node* const> storage_nodes);
+/// The disk that all these nodes of this host lie on, if they are several and there is one.
+std::optional<std::string> only_disk_of(const Config& config, std::span<const Node* const> storage_nodes);
 
 }  // namespace pluck

@@ -1,5 +1,6 @@
 #include "storage/stamp_file.h"
 
+#include "core/files.h"
 #include "format/envelope.h"
 
 namespace pluck {
@@ -10,6 +11,20 @@ constexpr std::string_view stamp_prefix = "stamp-";
 constexpr std::string_view old_orders_prefix = "orders-";
 
 }  // namespace
+
+std::vector<FolderStamp> read_stamps(const std::filesystem::path& folder) {
+  std::vector<FolderStamp> stamps;
+  std::error_code absent;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(folder, absent)) {
+    if (file.filename().native().starts_with(stamp_prefix)) {
+      const std::string text = read_if_there(file, max_body_bytes).value_or("");
+      if (std::optional<FolderStamp> stamp = open_envelope<FolderStamp>(std::as_bytes(std::span(text)))) {
+        stamps.push_back(std::move(*stamp));
+      }
+    }
+  }
+  return stamps;
+}
 
 void StampFile::on_listed(std::span<const Disk::File> files) {
   listed_.clear();

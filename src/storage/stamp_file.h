@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <set>
@@ -15,6 +16,9 @@ struct FolderStamp {
   StorageId node;
   StorageOrders orders;
 };
+
+/// The good ones in a folder of blobs. It blocks, and is for programs other than the node.
+std::vector<FolderStamp> read_stamps(const std::filesystem::path& folder);
 
 /// Reads the stamps that turn up in a folder, and keeps one file there with the latest.
 ///

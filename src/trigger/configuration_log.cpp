@@ -50,6 +50,7 @@ Result<> ConfigurationLog::apply(const Reconfigure& command) {
   keep_text_at_run_start(std::exchange(in_force_, command.next));
   in_force_.is_applied = true;
   restate();
+  applied_in_ = log_.state().configured_page;
   return {};
 }
 

@@ -15,6 +15,8 @@ class ConfigurationLog {
   ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes);
 
   const Configured& in_force() const { return in_force_; }
+  /// False while an operator's change is not committed. Neither it nor what it replaces may be told of then.
+  bool is_settled() const { return log_.has_reached({.page = applied_in_}); }
   KnownConfiguration known() const;
 
   Result<> apply(const Reconfigure& command);
@@ -29,6 +31,7 @@ class ConfigurationLog {
   const Config& own_;
   LogWriter& log_;
   Configured in_force_;
+  PageNumber applied_in_;
 };
 
 }  // namespace pluck

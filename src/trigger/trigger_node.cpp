@@ -263,7 +263,7 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, AskConfiguration ask) {
     const Config& own = context_.config;
-    if (is_serving()) {
+    if (is_serving() && leader_->configuration().is_settled()) {
       context_.world.send(peer, leader_->configuration().known());
     } else {
       context_.world.send(peer,

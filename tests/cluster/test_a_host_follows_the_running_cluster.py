@@ -4,12 +4,10 @@ import signal
 import time
 
 from harness.histories import SMALL_DETECTOR, Machines, wait_for_the_notes
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_restores import many_hosts
 
 
-@open_bug(944, "one host's restart takes a waiting edit")
 def test_one_hosts_restart_takes_no_edit_that_waits(configured):
     cluster = configured(hosts=many_hosts(1), detector=SMALL_DETECTOR)
     machines = Machines(cluster)
@@ -19,8 +17,7 @@ def test_one_hosts_restart_takes_no_edit_that_waits(configured):
     file.write_text(file.read_text().replace("[cluster]\n", "[cluster]\nstorage_quota_bytes = 2000000\n"))
     machines.on(["data0"], "down", "--keep-run")
     (started,) = machines.on(["data0"], "up", "--detach")
-    with known_bug():
-        assert "differs from the configuration in force in cluster.storage_quota_bytes" in started.stderr
+    assert "differs from the configuration in force in cluster.storage_quota_bytes" in started.stderr
     copies = [
         each.read_bytes() for each in (machines.state("data0") / "in-force").rglob("*") if each.is_file()
     ]

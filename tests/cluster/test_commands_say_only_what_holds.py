@@ -9,32 +9,51 @@ import subprocess
 from checker.detector import SECOND, Detector
 from harness import archives
 from harness.client import decision
-from harness.cluster import json_lines
 from harness.histories import SMALL, TWO, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 
 
-@open_bug(950, "`list` calls a record complete whose pack is known to be lost")
-def test_list_tells_of_a_loss_that_the_cluster_knows(running):
+def lose_a_pack(running):
     cluster = running(**SMALL)
-    save(cluster, "key", 3)
+    decisions = []
+    for n in range(3):
+        decisions.append(decision(f"key{n}", modules="all"))
+        assert cluster.results(decisions[-1]) == ["saved"]
     archives.logged_packs(cluster)[1].destroy()
     assert not cluster.verifies(1)
     eventually(lambda: "data_lost" in cluster.status()["alarm_kinds"], "the alarm")
-    listed = cluster.pluck("list", "--json", expect=None)
+    return cluster, decisions
+
+
+def incomplete(records):
+    return [record["trigger"] for record in records if not record["complete"]]
+
+
+def test_list_tells_of_a_loss_that_the_cluster_knows(running):
+    cluster, _ = lose_a_pack(running)
+    damaged = incomplete(cluster.objects("get", "1-3", "--with-damaged", expect=1))
+    listed = cluster.objects("list")
+    assert len(listed) == 3 and incomplete(listed) == damaged != []
+    assert [record["trigger"] for record in cluster.objects("list", "--incomplete")] == damaged
+    assert "run 1 is lost" in cluster.pluck("runs").stderr
+
+
+@open_bug(1083, "a retry does not hear of a loss that came after `saved`")
+def test_a_retry_hears_of_a_loss_that_the_cluster_knows(running):
+    cluster, decisions = lose_a_pack(running)
+    outcomes = cluster.submit(*decisions)
     with known_bug():
-        assert "lost" in listed.stderr or not all(record["complete"] for record in json_lines(listed))
+        assert not all(outcome.last["complete"] for outcome in outcomes)
 
 
-@open_bug(951, "a repeated `apply` says that an uncommitted file is in force")
 def test_apply_does_not_succeed_while_nothing_can_be_committed(running):
     cluster = running(**SMALL)
     cluster.pause(*TWO)
     cluster.reconfigure(settings={"selection.min_charge": 40})
     for _ in range(8):
         command = cluster.spawn("apply")
-        with contextlib.suppress(subprocess.TimeoutExpired), known_bug():
+        with contextlib.suppress(subprocess.TimeoutExpired):
             assert command.wait(cluster.allow(1.5)) != 0
         command.kill()
 

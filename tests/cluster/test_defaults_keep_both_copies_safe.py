@@ -2,6 +2,8 @@
 
 import stat
 
+import pytest
+
 from harness.archives import archive, folders
 from harness.histories import SMALL, save
 from harness.known_bugs import known_bug, open_bug
@@ -19,11 +21,10 @@ def test_only_the_owner_may_write_what_is_archived_by_hand(running):
         assert not [path for path in written if path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)]
 
 
-@open_bug(834, "real links are saved on one disk by default")
-def test_real_links_are_refused_while_all_storage_is_on_one_disk(configured):
-    cluster = configured(**SMALL | {"settings": {"links.source": "udp"}})
-    started = cluster.pluck("up", "--detach", "--no-restart", expect=None)
-    cluster.pluck("down", expect=None)
-    with known_bug():
-        assert started.returncode != 0
-    assert "disk" in started.stderr
+@pytest.mark.parametrize("source", ["udp", "external"])
+def test_real_links_are_refused_while_all_storage_is_on_one_disk(configured, source):
+    cluster = configured(**SMALL | {"settings": {"links.source": source, "cluster.same_disk": False}})
+    cluster.config.write_text(cluster.config.read_text().replace("same_disk = false\n", ""))
+    assert "same_disk" in cluster.pluck("check", expect=1).stdout
+    for start in (("up", "--detach", "--no-restart"), ("node", "storage-0")):
+        assert "same_disk" in cluster.pluck(*start, expect=2).stderr

@@ -7,7 +7,6 @@ import sys
 
 from harness.cluster import BINARY
 from harness.histories import NOTES, SMALL, SMALL_DETECTOR, save, witness_files
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.users import NOBODY, as_user
 from harness.waiting import PATIENCE_S, eventually
@@ -18,7 +17,9 @@ hostname laptop
 echo 0123456789abcdef0123456789abcdef > id
 [ ! -f /etc/machine-id ] || mount --bind id /etc/machine-id
 mount -t tmpfs tmpfs "$1"
-"$0" run stop -c pluck.toml || true
+"$0" run stop -c pluck.toml 2>&1 | grep "copy from another machine"
+rm -r state/in-force
+"$0" runs -c pluck.toml
 """
 HOLD_A_READ_LOCK = """
 import contextlib, fcntl, os, sys
@@ -29,7 +30,6 @@ sys.stdin.read()
 """
 
 
-@open_bug(964, "a copy of the folder on another machine commands the original")
 def test_run_stop_in_a_copy_on_another_machine_leaves_the_run_going(running, tmp_path):
     cluster = running(detector=SMALL_DETECTOR, hosts=THREE_SERVERS, isolated=True)
     save(cluster, "key", 1)
@@ -38,9 +38,7 @@ def test_run_stop_in_a_copy_on_another_machine_leaves_the_run_going(running, tmp
         shutil.copytree(cluster.root, tmp_path, ignore=in_flux, dirs_exist_ok=True)
     command = ["unshare", "--mount", "--uts", "sh", "-ec", STOP_ON_ANOTHER_MACHINE, BINARY, cluster.root]
     subprocess.run(cluster.network.enter(None) + command, cwd=tmp_path, check=True, timeout=PATIENCE_S)
-    phase = cluster.status()["phase"]
-    with known_bug():
-        assert phase == "running"
+    assert cluster.status()["phase"] == "running"
 
 
 def up_with_the_usual_umask(configured):
@@ -56,22 +54,27 @@ def lock_as_another_user(cluster, cleanup, call, file):
     assert cleanup.enter_context(holder).stdout.readline() == b"tried\n"
 
 
-@open_bug(965, "another user's read locks stop the cluster")
 def test_another_user_cannot_freeze_a_hosts_note(configured, cleanup):
     cluster = up_with_the_usual_umask(configured)
     (note,) = eventually(lambda: witness_files(cluster, NOTES), "the note")
     lock_as_another_user(cluster, cleanup, "flock", note.with_suffix(".note.lock"))
     before = note.read_bytes()
     cluster.start_run()
-    with known_bug():
-        eventually(lambda: note.read_bytes() != before, "a newer note", cluster.allow(5))
+    eventually(lambda: note.read_bytes() != before, "a newer note", cluster.allow(5))
 
 
-@open_bug(965, "another user's read locks stop the cluster")
 def test_another_user_cannot_keep_a_node_from_starting(configured, cleanup):
     cluster = up_with_the_usual_umask(configured)
     restart = cluster.kill("builder-0")
     lock_as_another_user(cluster, cleanup, "lockf", cluster.root / "state" / "locks" / "builder-0.lock")
     restart()
-    with known_bug():
-        eventually(lambda: "builder-0" not in cluster.status()["not_answering"], "the node", cluster.allow(5))
+    eventually(lambda: "builder-0" not in cluster.status()["not_answering"], "the node", cluster.allow(5))
+
+
+def test_another_user_cannot_keep_a_host_from_going_down_and_coming_up(configured, cleanup):
+    cluster = up_with_the_usual_umask(configured)
+    for folder in ("state", "state/locks", "state/in-force"):
+        lock_as_another_user(cluster, cleanup, "flock", cluster.root / folder)
+    cluster.down()
+    cluster.up()
+    assert cluster.status()["leader"]

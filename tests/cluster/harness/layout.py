@@ -77,6 +77,8 @@ class Layout:
         }
         if not self.hosts:
             tables["cluster"].update(readouts=self.readouts, builders=self.builders, storage=self.storage)
+        if self.settings.get("links.source", "simulated") != "simulated":
+            tables["cluster"]["same_disk"] = True
         selection = {f"selection.{key}": getattr(self.detector, key) for key in ("weights", "min_charge")}
         for path, value in {**{k: v for k, v in selection.items() if v}, **self.settings}.items():
             table, key = path.split(".", 1)
