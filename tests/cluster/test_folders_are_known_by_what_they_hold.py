@@ -6,7 +6,6 @@ import pytest
 
 from harness import disks
 from harness.histories import SMALL, save, take_run
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import archiving, wait_until_archived  # noqa: F401
 
