@@ -1,6 +1,6 @@
 # A later trigger takes an accepted dump's hold
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, which tested dumps.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A dump gets only the hold that the leader's claims leave, and admission sets none aside for it.
 
-**Fix.** None was tried. Both kinds are promised the whole hold area. Giving it to the dump would refuse every ordinary trigger meanwhile, and halving it weakens both promises. Dumps need a hold area of their own.
+**Fix.** Each hold area has room for `hold_s` twice, once for triggers and once for dumps. [The dumps' own hold](../the-dumps-own-hold.md) has the other options.
 
-**Test.** `test_a_later_trigger_leaves_a_dump_its_hold`, which is expected to fail.
+**Test.** `test_a_later_trigger_leaves_a_dump_its_hold` and `DumpHold.IsNotTakenByTriggers`. `DumpHold.TakesNothingFromTriggersInAnyOutage` guards the other direction.
+
+**Cost.** `hold_s` more of shared memory for each link, and outside sources must be built again.

@@ -43,6 +43,9 @@ DumpHost::DumpHost(World& world, const Config& config, uint32_t readout, DumpSou
       add_share(share).order({SamplesByLink(share.unwritten)}, 0s);
     }
   }
+  if (shares_.empty()) {
+    source.claim({});  // An earlier process may have died between its claims and its orders.
+  }
   secure();
 }
 
@@ -144,7 +147,7 @@ void DumpHost::secure() {
   }
   StandingOrders standing{as_of_, serial_, led_since_, stores_.retired(), {dropped_.begin(), dropped_.end()}};
   standing.stored_at = world_.uptime();
-  std::map<ModuleId, SampleSet> claims;
+  std::map<LinkId, SampleSet> claims;
   for (const auto& [name, share] : shares_) {
     if (name.readout == readout_) {
       standing.shares.push_back({name,
@@ -155,10 +158,10 @@ void DumpHost::secure() {
                                  share.written().stretches()});
     }
     for (const auto& [link, samples] : share.claimed().sets()) {
-      claims[tools_.config.detector.module_of(link)].add(samples);
+      claims[link].add(samples);
     }
   }
-  tools_.source.claim(std::move(claims));
+  tools_.source.claim(claims);
   is_secured_ = store_standing_orders(standing, layout_, memory_);
   // Without these, the next process only writes again what the rings still have.
   for (auto share = standing.shares.begin(); !is_secured_ && share != standing.shares.end(); ++share) {

@@ -29,8 +29,8 @@ class DumpSource {
   /// The times under which the node's earlier rings may have given samples. Nothing until a leader has told.
   virtual std::optional<SampleSet> spent_by_earlier_rings() const = 0;
   virtual void add_from_earlier_rings(const SampleSet& times) = 0;
-  /// Has these kept in place of those before, in whatever room the leader's claims leave in the hold areas.
-  virtual void claim(std::map<ModuleId, SampleSet> samples) = 0;
+  /// Has these kept in place of those before, in the room that the hold areas have for dumps.
+  virtual void claim(const std::map<LinkId, SampleSet>& samples) = 0;
 };
 
 }  // namespace pluck

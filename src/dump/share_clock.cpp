@@ -3,12 +3,6 @@
 #include "format/decision.h"
 
 namespace pluck {
-namespace {
-
-/// The claim on a silent link moves on no more often.
-constexpr Duration claim_step = 250ms;
-
-}  // namespace
 
 void ShareClock::order(const SamplesByLink& wanted, Duration ends_in) {
   const Instant now = tools_.world.now();
@@ -81,10 +75,6 @@ SamplesByLink ShareClock::worth_claiming(const SamplesByLink& samples) const {
     for (const SampleSet unused = used.empty() ? SampleSet{} : set - used;
          const SampleRange range : unused.ranges) {
       leapt.add(link, {range.begin, std::min(range.end - 1, written)});
-    }
-    if (tools_.source.answerable(link) > written) {
-      const Duration wait = tools_.config.link_wait + passed_.time_since_epoch() % claim_step;
-      leapt.add(link, {written, std::min(passed_for(wait), set.ranges.back().end - 1)});
     }
   }
   return samples - leapt;

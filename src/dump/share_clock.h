@@ -38,8 +38,8 @@ class ShareClock {
   /// that is still growing is left until it fills its slice.
   std::optional<SampleRange> first_settled(LinkId link, const SampleSet& samples,
                                            int64_t slice_samples) const;
-  /// The samples without the inside of what their links have leapt over or were silent in, which would
-  /// fill a claim with nothing.
+  /// The samples without the inside of what their links have leapt over, which would fill a hold with
+  /// nothing.
   SamplesByLink worth_claiming(const SamplesByLink& samples) const;
   ShareSchedule schedule() const { return schedule_.after(tools_.world.now() - noted_at_); }
 

@@ -10,10 +10,14 @@ Claims::Claims(const HoldLayout& layout, Memory memory)
       keep_offsets_{layout.keeps[0].offset, layout.keeps[1].offset},
       queue_(layout.fetch_claims.in(memory)),
       modules_(layout.modules),
-      hold_samples_(layout.slots * frame_samples),
-      dump_frames_(modules_.size()) {
+      links_(layout.links),
+      dump_frames_(links_.size()),
+      dump_claims_(layout.dump_claims.in(memory).data()) {
   for (size_t place = 0; place < modules_.size(); ++place) {
-    frames_.emplace_back(layout, memory, place);
+    frames_.push_back(ClaimedFrames::by_keep(layout, memory, place));
+  }
+  for (size_t index = 0; index < links_.size(); ++index) {
+    dump_lists_.push_back(ClaimedFrames::by_dumps(layout, memory, index));
   }
   const size_t copy = counters_->keeps & 1;
   keep_ = decode<Keep>(keep_copies_[copy].first(counters_->keep_size[copy]), stored_keep_version)
@@ -61,42 +65,28 @@ void Claims::prepare_frames(const Keep& keep) {
     }
   }
   for (size_t place = 0; place < modules_.size(); ++place) {
-    SampleSet frames = union_of(std::move(ranges[place]));
-    dump_frames_[place] = frames_for_dumps(modules_[place], frames);
-    frames.add(dump_frames_[place]);
-    frames_[place].prepare(frames);
+    frames_[place].prepare(union_of(std::move(ranges[place])));
   }
 }
 
-SampleSet Claims::frames_for_dumps(ModuleId module, const SampleSet& kept) const {
-  const auto found = dumps_.find(module);
-  if (found == dumps_.end()) {
-    return {};
-  }
-  SampleSet frames;
-  for (const SampleRange range : found->second.ranges) {
-    frames.add(whole_frames(range));
-  }
-  int64_t room = std::max<int64_t>(hold_samples_ - length_of(kept), 0);
-  for (const SampleSet extra = frames - kept; const SampleRange range : extra.ranges) {
-    if (range.size() > room) {
-      frames.remove({range.begin + room, frames.ranges.back().end});
-      break;
+/// The lists are written even with no change, since they may be an earlier process's.
+bool Claims::claim_for_dumps(const std::map<LinkId, SampleSet>& samples) {
+  std::vector<SampleSet> frames(links_.size());
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (const auto found = samples.find(links_[index]); found != samples.end()) {
+      for (const SampleRange range : found->second.ranges) {
+        frames[index].add(whole_frames(range));
+      }
     }
-    room -= range.size();
+    frames[index].coarsen(dump_lists_[index].most_ranges());
+    dump_lists_[index].prepare(frames[index]);
   }
-  return frames;
-}
-
-bool Claims::claim_for_dumps(std::map<ModuleId, SampleSet> samples) {
-  if (samples == dumps_) {
+  ++*dump_claims_;
+  if (frames == dump_frames_) {
     return false;
   }
-  dumps_ = std::move(samples);
-  // A stored Keep of no epoch would count as damaged. The leader's first one follows at once.
-  if (keep_.epoch != Epoch{}) {
-    replace(keep_);
-  }
+  dump_frames_ = std::move(frames);
+  summarise();
   return true;
 }
 
@@ -150,7 +140,7 @@ void Claims::summarise() {
     }
   }
   for_each_fetch_claim([this](const FetchClaim& claim) { note(claim.range); });
-  for (const auto& [module, samples] : dumps_) {
+  for (const SampleSet& samples : dump_frames_) {
     std::ranges::for_each(samples.ranges, [this](SampleRange range) { note(range); });
   }
 }

@@ -1,4 +1,4 @@
-// What the leader and fetches have asked a readout node to keep, in memory that outlives the process.
+// What the leader, fetches and dumps have asked a readout node to keep, in memory that outlives the process.
 //
 // Each change takes effect by the store of one word, after all that the word points to is in place: a Keep is
 // written over the older of two copies, and a fetch's claim past the end of a queue. So a process killed at
@@ -32,11 +32,11 @@ class Claims {
   /// counted; a trigger is not accepted on the strength of such a claim, only on that of a Keep.
   void add(const FetchClaim& claim);
 
-  /// Replaces what dumps have yet to write, and says whether that is a change. Of each module they get the
-  /// oldest frames, as many as the Keep leaves room for. The next process must claim them again.
-  bool claim_for_dumps(std::map<ModuleId, SampleSet> samples);
-  /// Those frames, by place among the node's modules.
-  const SampleSet& dump_frames(size_t place) const { return dump_frames_[place]; }
+  /// Replaces what dumps have yet to write, and says whether that is a change. It may be far more than fits,
+  /// since only a frame that has to leave its ring takes room. The next process must claim it again.
+  bool claim_for_dumps(const std::map<LinkId, SampleSet>& samples);
+  /// Those frames of `rings.links[index]`.
+  const SampleSet& dump_frames(size_t index) const { return dump_frames_[index]; }
 
   template <class Visit>
   void for_each_fetch_claim(Visit visit) const {
@@ -57,7 +57,6 @@ class Claims {
   bool is_superseded(const FetchClaim& claim) const;
   void append(const FetchClaim& claim);
   void prepare_frames(const Keep& keep);
-  SampleSet frames_for_dumps(ModuleId module, const SampleSet& kept) const;
   void drop_superseded();
   void summarise();
   void note(SampleRange range);
@@ -68,9 +67,10 @@ class Claims {
   std::span<FetchClaim> queue_;
   std::vector<ModuleId> modules_;
   std::vector<ClaimedFrames> frames_;  ///< By place in `modules_`.
-  int64_t hold_samples_;
-  std::map<ModuleId, SampleSet> dumps_;
-  std::vector<SampleSet> dump_frames_;
+  std::vector<LinkId> links_;
+  std::vector<SampleSet> dump_frames_;  ///< This and the next by place in `links_`.
+  std::vector<ClaimedFrames> dump_lists_;
+  SharedWord* dump_claims_;
   Keep keep_;
   std::optional<SampleIndex> oldest_;
   SampleIndex end_;

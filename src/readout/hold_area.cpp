@@ -1,5 +1,7 @@
 #include "readout/hold_area.h"
 
+#include "readout/keep_assembler.h"
+
 namespace pluck {
 
 HoldArea::HoldArea(const RingLayout& rings, const HoldLayout& layout, Memory memory, size_t index)
@@ -65,7 +67,8 @@ bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
   const auto is_lost = [&] {
     return samples.end <= ring.started() || ring.why_missing(samples.begin) == GapReason::overwritten;
   };
-  const std::optional<Slot> slot = is_full() ? std::nullopt : take_free_slot();
+  const bool has_room = is_of_dumps(frame) ? dump_frames_ < capacity_ : !is_full();
+  const std::optional<Slot> slot = has_room ? take_free_slot() : std::nullopt;
   if (!slot) {
     return ring.samples_in(frame) == 0 && is_lost();
   }
@@ -76,7 +79,50 @@ bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
   }
   publish(*slot, stamp, ring);
   slot_of_.emplace_hint(slot_of_.end(), frame, *slot);
+  if (is_of_dumps(frame)) {
+    ++dump_frames_;
+    share_dump_count();
+  }
   return true;
+}
+
+int64_t HoldArea::count_held(const SampleSet& frames) const {
+  int64_t count = 0;
+  for (const SampleRange range : frames.ranges) {
+    count +=
+        std::distance(slot_of_.lower_bound(frame_of(range.begin)), slot_of_.lower_bound(frame_of(range.end)));
+  }
+  return count;
+}
+
+SampleSet HoldArea::charge_to_dumps(SampleSet frames) {
+  adopt_all();
+  dump_frames_ += count_held(frames - of_dumps_) - count_held(of_dumps_ - frames);
+  of_dumps_ = std::move(frames);
+  std::vector<SampleRange> latest;
+  for (auto held = slot_of_.rbegin(); dump_frames_ - std::ssize(latest) > capacity_; ++held) {
+    PLUCK_CHECK(held != slot_of_.rend());
+    if (is_of_dumps(held->first)) {
+      latest.push_back(samples_of(held->first));
+    }
+  }
+  SampleSet excess = union_of(std::move(latest));
+  if (!excess.empty()) {
+    release(excess);
+  }
+  share_dump_count();
+  return excess;
+}
+
+/// The ring's writer counts a copy once it has handed it over. So one that it makes meanwhile counts at
+/// least once, and perhaps twice until the next call.
+void HoldArea::share_dump_count() {
+  SharedWord& shared = slots_.handover().dump_frames;
+  const int64_t before = shared;
+  adopt_all();
+  if (dump_frames_ != before) {
+    shared += dump_frames_ - before;
+  }
 }
 
 /// Adds what the link has written of the slot's frame since it was rescued.
@@ -125,6 +171,8 @@ void HoldArea::adopt(Slot slot) {
   const auto [held, is_new] = slot_of_.try_emplace(Stamp::from_word(-word).frame, slot);
   if (!is_new) {
     set_free(std::exchange(held->second, slot));
+  } else if (is_of_dumps(held->first)) {
+    ++dump_frames_;
   }
   slots_.word(slot) = -word;
   has_adopted_ = true;
@@ -153,6 +201,7 @@ void HoldArea::release(const SampleSet& unwanted, int64_t limit) {
   for (const SampleRange range : unwanted.ranges) {
     auto held = slot_of_.lower_bound(frame_of(range.begin));
     for (; held != slot_of_.end() && held->first < frame_of(range.end) && limit > 0; --limit) {
+      dump_frames_ -= is_of_dumps(held->first) ? 1 : 0;
       set_free(held->second);
       held = slot_of_.erase(held);
     }

@@ -3,6 +3,8 @@
 // A slot's stamp is stored after its samples and cleared before they are reused, so whenever the process is
 // killed, every stamp tells the truth. The index is rebuilt from the stamps. The ring's writer fills slots
 // too (ring/hold_slots.h), and those enter the index when they are adopted.
+//
+// It has room for Config::hold twice: once for the frames that only dumps claim, and once for all others.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,7 +22,10 @@ class HoldArea {
   HoldArea(const RingLayout& rings, const HoldLayout& layout, Memory memory, size_t index);
 
   int64_t frames() const { return std::ssize(slot_of_); }
-  bool is_full() const { return frames() >= capacity_; }
+  int64_t dump_frames() const { return dump_frames_; }
+  int64_t other_frames() const { return frames() - dump_frames_; }
+  /// For triggers.
+  bool is_full() const { return other_frames() >= capacity_; }
 
   /// Like Ring::copy, but nothing if the frame is not held. What a held frame lacks, the link had not
   /// written. Look in the ring first: a frame that the writer moves meanwhile is then found here.
@@ -40,6 +45,10 @@ class HoldArea {
   /// Frees up to `limit` frames of `unwanted`, which is made of whole frames.
   void release(const SampleSet& unwanted, int64_t limit = std::numeric_limits<int64_t>::max());
 
+  /// From now on these are the frames that take the dumps' room. If more of them are held than fit it, the
+  /// latest are freed, and returned.
+  SampleSet charge_to_dumps(SampleSet frames);
+
   /// Whether the ring's writer has added frames since the last take_additions(). Their claims may have ended.
   bool has_additions() const { return has_adopted_ || awaits_adoption(); }
   bool take_additions();
@@ -49,6 +58,9 @@ class HoldArea {
 
   Stamp stamp_of(Slot slot) const { return Stamp::load(slots_.word(slot), slots_.holes(slot)); }
   bool awaits_adoption() const { return slots_.handover().adopted != slots_.handover().written; }
+  bool is_of_dumps(FrameIndex frame) const { return of_dumps_.contains(samples_of(frame).begin); }
+  int64_t count_held(const SampleSet& frames) const;
+  void share_dump_count();
   void adopt_all();
   void adopt(Slot slot);
   std::optional<Slot> take_free_slot();
@@ -62,6 +74,8 @@ class HoldArea {
   HoldSlots slots_;
   absl::btree_map<FrameIndex, Slot> slot_of_;
   absl::btree_set<Slot> free_;  ///< Of those below `slots_used_`. The writer may have taken some.
+  SampleSet of_dumps_;
+  int64_t dump_frames_ = 0;  ///< How many of those are in the index.
   bool has_adopted_ = false;
 };
 

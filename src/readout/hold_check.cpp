@@ -49,6 +49,9 @@ bool has_sound_areas(const HoldLayout& layout, Memory memory) {
       return false;
     }
     const HoldSlots slots(layout, memory, link);
+    if (!is_between(0, slots.handover().dump_frames, most_counted)) {
+      return false;
+    }
     std::vector<FrameIndex> frames;
     for (HoldSlots::Slot slot = 0; slot < slots_used[link]; ++slot) {
       if (const int64_t word = slots.word(slot); word > 0) {
@@ -81,8 +84,10 @@ bool empty_if_damaged(const HoldLayout& layout, const Geometry& geometry, Memory
       word.compare_exchange_strong(seen, HoldSlots::free);
     }
   }
-  for (const Region<SharedWord>& copy : layout.claimed_frames) {
-    zero(copy);
+  std::ranges::for_each(layout.claimed_frames, zero);
+  std::ranges::for_each(layout.dump_frames, zero);
+  for (Handover& handover : layout.handovers.in(memory)) {
+    handover.dump_frames = 0;
   }
   zero(layout.slots_used);
   zero(layout.counters);

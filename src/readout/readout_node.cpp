@@ -260,7 +260,7 @@ class ReadoutNode final : public Machine {
       const bool flows = behind < config_.link_wait || (trouble && !link.watch.is_stalled());
       report.ready = report.ready || (flows && is_warm_());
       wrong_clocks += trouble && is_wrong_clock(*trouble) ? 1 : 0;
-      fullest_hold = std::max(fullest_hold, link.hold.frames());
+      fullest_hold = std::max({fullest_hold, link.hold.dump_frames(), link.hold.other_frames()});
       if (trouble == LinkTrouble::stalled && progress.doubt == Doubt::none) {
         stalled.push_back(link.id);
       }

@@ -125,7 +125,7 @@ Instant Rescuer::step(Instant now, DetectorTime clock) {
     }
     LinkWork& work = work_[busy_.front()];
     take_turn(work);
-    if (!work.kept_due.empty() || !work.rest_due.empty()) {
+    if (work.is_due()) {
       busy_.push_back(busy_.front());
     }
     busy_.pop_front();
@@ -181,8 +181,6 @@ void Rescuer::gather_claims(Instant now, DetectorTime clock) {
       wanted.all.add(beyond_ring(clock, length_of(wanted.all)));
     }
     wanted.at_buffer = wanted.all - wanted.early;
-    wanted.at_last = claims_.dump_frames(module) - wanted.all;
-    wanted.all.add(wanted.at_last);
     // An earlier process may have held anything.
     wanted.dropped = (before.empty() ? SampleSet{{all_frames}} : before[module].all) - wanted.all;
   }
@@ -196,34 +194,43 @@ void Rescuer::plan(Instant now, DetectorTime clock) {
   busy_.clear();
   for (size_t place = 0; place < work_.size(); ++place) {
     LinkWork& work = work_[place];
-    plan(work, clock);
-    if (!work.kept_due.empty() || !work.rest_due.empty()) {
+    plan(work, claims_.dump_frames(place), clock);
+    if (work.is_due()) {
       busy_.push_back(place);
     }
     has_settled_ = has_settled_ || !busy_.empty() || !work.settled.empty() || work.link->hold.frames() > 0;
   }
 }
 
-void Rescuer::plan(LinkWork& work, DetectorTime clock) {
+void Rescuer::plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock) {
   const Wanted& wanted = wanted_[work.module];
   const Ring& ring = work.link->ring;
-  if (work.link->hold.take_additions()) {
-    work.link->hold.release(SampleSet{{all_frames}} - wanted.all);
+  HoldArea& hold = work.link->hold;
+  if (hold.take_additions()) {
+    hold.release(SampleSet{{all_frames}} - wanted.all - dumped);
   }
-  if (!wanted.dropped.empty()) {
-    work.link->hold.release(wanted.dropped);
-    work.settled = work.settled - wanted.dropped;
-  }
+  drop(work, wanted.dropped - dumped);
+  drop(work, std::exchange(work.dumped, dumped) - dumped - wanted.all);
+  const SampleSet only_dumped = dumped - wanted.all;
+  drop(work, hold.charge_to_dumps(only_dumped));
   work.overflowing = false;
 
   SampleSet due = take_due(wanted.early - work.settled, early_age(), ring, clock);
   due.add(take_due(wanted.at_buffer - work.settled, config_.buffer, ring, clock));
-  due.add(take_due(wanted.at_last - work.settled, config_.ring_length() - last_moment, ring, clock));
   if (!left_behind_.empty()) {
     due.add((wanted.kept & SampleSet{{left_behind_}}) - work.settled);
   }
   work.kept_due = due_part(due & wanted.kept, ring);
   work.rest_due = due_part(due - wanted.kept, ring);
+  work.dump_due =
+      due_part(take_due(only_dumped - work.settled, config_.ring_length() - last_moment, ring, clock), ring);
+}
+
+void Rescuer::drop(LinkWork& work, const SampleSet& frames) {
+  if (!frames.empty()) {
+    work.link->hold.release(frames);
+    work.settled = work.settled - frames;
+  }
 }
 
 /// The frames that have this age, of those that the link has reached. A later plan looks at all of them
@@ -242,8 +249,9 @@ void Rescuer::take_turn(LinkWork& work) {
   const SampleSet& kept = wanted_[work.module].kept;
   for (int64_t frames = 0; frames < turn_frames_; ++frames) {
     if (work.kept_due.empty()) {
-      if (work.rest_due.empty() || !rescue_next(work, work.rest_due)) {
-        work.rest_due.clear();
+      std::vector<SampleRange>& due = work.rest_due.empty() ? work.dump_due : work.rest_due;
+      if (due.empty() || !rescue_next(work, due)) {
+        due.clear();
         return;
       }
     } else if (!rescue_next(work, work.kept_due)) {
@@ -253,7 +261,7 @@ void Rescuer::take_turn(LinkWork& work) {
         continue;
       }
       // The Keep comes first, so frames that only fetches claim make way.
-      hold.release(SampleSet{{all_frames}} - kept,
+      hold.release(SampleSet{{all_frames}} - kept - (work.dumped - wanted_[work.module].all),
                    std::min(turn_frames_, work.kept_due.back().size() / frame_samples));
       work.settled = work.settled & kept;
       work.overflowing = hold.is_full();

@@ -47,17 +47,21 @@ class Rescuer {
   struct LinkWork {
     ServedLink* link = nullptr;
     size_t module = 0;                  ///< A place in `wanted_`.
+    SampleSet dumped;                   ///< What dumps claimed at the last plan.
     SampleSet settled;                  ///< Claimed frames that are held whole, or lost for good.
     std::vector<SampleRange> kept_due;  ///< Frames still to copy for the Keep, the oldest last.
     std::vector<SampleRange> rest_due;  ///< The same for fetches' claims.
+    std::vector<SampleRange> dump_due;  ///< And for what only dumps claim.
     bool overflowing = false;
+
+    bool is_due() const { return !kept_due.empty() || !rest_due.empty() || !dump_due.empty(); }
   };
+  /// Of a module, without the dumps' claims.
   struct Wanted {
     SampleSet kept;
     SampleSet all;
     SampleSet early;      ///< What is kept and not in grace.
-    SampleSet at_buffer;  ///< The rest of `all`, but for the next.
-    SampleSet at_last;    ///< What only dumps claim.
+    SampleSet at_buffer;  ///< The rest of `all`.
     SampleSet dropped;    ///< Since the plan before.
   };
 
@@ -67,7 +71,8 @@ class Rescuer {
   SampleRange beyond_ring(DetectorTime clock, int64_t claimed) const;
   void gather_claims(Instant now, DetectorTime clock);
   void plan(Instant now, DetectorTime clock);
-  void plan(LinkWork& work, DetectorTime clock);
+  void plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock);
+  static void drop(LinkWork& work, const SampleSet& frames);
   SampleSet take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock);
   void rescue_all_before(SampleIndex end);
   void take_turn(LinkWork& work);

@@ -31,8 +31,8 @@ class ServedDumps final : public DumpSource {
     return passes_.spent_by_earlier_rings();
   }
   void add_from_earlier_rings(const SampleSet& times) override { passes_.add_from_earlier_rings(times); }
-  void claim(std::map<ModuleId, SampleSet> samples) override {
-    if (claims_.claim_for_dumps(std::move(samples))) {
+  void claim(const std::map<LinkId, SampleSet>& samples) override {
+    if (claims_.claim_for_dumps(samples)) {
       mark_.follow_claims();
       rescuer_.review(claims_.keep(), world_.now(), clock());
     }

@@ -7,16 +7,27 @@ constexpr int most_searches = 3;
 
 }  // namespace
 
-ClaimedFrames::ClaimedFrames(const HoldLayout& layout, Memory memory, size_t place)
-    : keeps_(&layout.counters.in(memory).front().keeps) {
+ClaimedFrames::ClaimedFrames(const SharedWord& version, const std::array<Region<SharedWord>, 2>& lists,
+                             Memory memory, size_t place, size_t places)
+    : version_(&version) {
   for (size_t copy = 0; copy < copies_.size(); ++copy) {
-    const size_t words = layout.claimed_frames[copy].count / layout.modules.size();
-    copies_[copy] = layout.claimed_frames[copy].in(memory).subspan(place * words, words);
+    const size_t words = lists[copy].count / places;
+    copies_[copy] = lists[copy].in(memory).subspan(place * words, words);
   }
 }
 
+ClaimedFrames ClaimedFrames::by_keep(const HoldLayout& layout, Memory memory, size_t place) {
+  return {layout.counters.in(memory).front().keeps, layout.claimed_frames, memory, place,
+          layout.modules.size()};
+}
+
+ClaimedFrames ClaimedFrames::by_dumps(const HoldLayout& layout, Memory memory, size_t index) {
+  return {layout.dump_claims.in(memory).front(), layout.dump_frames, memory, index,
+          layout.module_places.size()};
+}
+
 void ClaimedFrames::prepare(const SampleSet& frames) {
-  const std::span<SharedWord> copy = copies_[(keeps_->load() & 1) ^ 1];
+  const std::span<SharedWord> copy = copies_[(version_->load() & 1) ^ 1];
   // A search that sees one of the stores below also sees that this copy no longer counts.
   std::atomic_thread_fence(std::memory_order_release);
   const size_t count = std::min(frames.ranges.size(), copy.size() / 2);
@@ -29,10 +40,10 @@ void ClaimedFrames::prepare(const SampleSet& frames) {
 
 bool ClaimedFrames::contains(FrameIndex frame) const {
   for (int searches = 0; searches < most_searches; ++searches) {
-    const int64_t keeps = keeps_->load(std::memory_order_acquire);
-    const bool is_claimed = search(keeps, samples_of(frame).begin);
+    const int64_t version = version_->load(std::memory_order_acquire);
+    const bool is_claimed = search(version, samples_of(frame).begin);
     std::atomic_thread_fence(std::memory_order_acquire);
-    if (keeps_->load(std::memory_order_relaxed) == keeps) {
+    if (version_->load(std::memory_order_relaxed) == version) {
       return is_claimed;
     }
   }
@@ -40,8 +51,8 @@ bool ClaimedFrames::contains(FrameIndex frame) const {
 }
 
 /// A sample lies in a range if an odd number of bounds are at or before it. Usually none is.
-bool ClaimedFrames::search(int64_t keeps, SampleIndex sample) const {
-  const std::span<SharedWord> copy = copies_[keeps & 1];
+bool ClaimedFrames::search(int64_t version, SampleIndex sample) const {
+  const std::span<SharedWord> copy = copies_[version & 1];
   const auto is_passed = [&](size_t bound) {
     return copy[bound + 1].load(std::memory_order_relaxed) <= sample.value;
   };

@@ -5,6 +5,8 @@
 //
 //   free ──▶ node_fills ──▶ a stamp ──▶ free
 //   free ──▶ writer_fills ──▶ a stamp's negative ──(the node adopts it)──▶ a stamp
+//
+// Any slot serves any claim. Frames that only dumps claim are counted, and get no more than half of them.
 #pragma once
 
 #include "ring/frame.h"
@@ -28,6 +30,7 @@ class HoldSlots {
   /// Those of `rings.links[index]`.
   HoldSlots(const HoldLayout& layout, Memory memory, size_t index)
       : frame_bytes_(layout.frame_bytes),
+        most_dump_frames_(layout.slots),
         links_(layout.slots_used.count),
         words_(layout.stamps.in(memory).subspan(index * layout.all_slots(), layout.all_slots())),
         holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index * words_.size()] : nullptr),
@@ -41,6 +44,7 @@ class HoldSlots {
   std::atomic<FrameBits>* holes(Slot slot) const { return holes_ == nullptr ? nullptr : holes_ + slot; }
   std::byte* samples_in(Slot slot) const { return samples_ + slot * frame_bytes_; }
   Handover& handover() const { return *handover_; }
+  bool has_room_for_dumps() const { return handover_->dump_frames < most_dump_frames_; }
   /// The slot at one of the Handover's positions.
   Slot at(uint64_t position) const { return static_cast<Slot>(position % size()); }
 
@@ -61,6 +65,7 @@ class HoldSlots {
 
  private:
   uint64_t frame_bytes_;
+  int64_t most_dump_frames_;
   uint64_t links_;
   std::span<SharedWord> words_;
   std::atomic<FrameBits>* holes_;

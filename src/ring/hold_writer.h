@@ -25,13 +25,15 @@ class HoldWriter {
  private:
   struct Area {
     CurrentHolds::Lease lease;
-    ClaimedFrames claimed;
+    ClaimedFrames kept;
+    ClaimedFrames dumped;
     HoldSlots slots;
     std::optional<uint64_t> full_at;  ///< Handover::releases when no slot was free.
   };
 
   void follow();
-  static void copy(Area& area, Stamp stamp, ByteView samples);
+  /// False if no slot is free.
+  static bool copy(Area& area, Stamp stamp, ByteView samples);
 
   const CurrentHolds* holds_;
   size_t index_;

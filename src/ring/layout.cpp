@@ -85,7 +85,7 @@ HoldLayout HoldLayout::of_size(uint64_t bytes, const RingLayout& rings) {
 }
 
 HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
-    : slots(frames), frame_bytes(rings.frame_bytes) {
+    : slots(frames), links(rings.links), frame_bytes(rings.frame_bytes) {
   for (const LinkId link : rings.links) {
     if (const ModuleId module = rings.geometry.module_of(link); modules.empty() || modules.back() != module) {
       modules.push_back(module);
@@ -97,6 +97,7 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   constexpr uint64_t keep_spare_bytes = 4096;
   constexpr uint64_t fetch_claims_per_module = 4096;
   constexpr uint64_t dump_bytes_per_link = 64;
+  constexpr uint64_t dump_ranges_per_link = 64;
   const uint64_t keep_bytes = modules.size() * (keep_spare_bytes + slots * keep_bytes_per_range);
 
   Carver carver;
@@ -108,6 +109,10 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   }
   for (Region<SharedWord>& copy : claimed_frames) {
     carver.carve(copy, modules.size() * (1 + 2 * slots));
+  }
+  carver.carve(dump_claims, 1);
+  for (Region<SharedWord>& copy : dump_frames) {
+    carver.carve(copy, rings.links.size() * (1 + 2 * dump_ranges_per_link));
   }
   carver.carve(handovers, rings.links.size());
   carver.carve(copied_to, rings.slots * rings.links.size());

@@ -17,10 +17,11 @@
 
 namespace pluck {
 
-/// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
-inline constexpr uint32_t shared_memory_format = 3;
+/// Raise it with any change to what the rings' block holds, or to what their writers do in the other. Outside
+/// sources must then be built again.
+inline constexpr uint32_t shared_memory_format = 4;
 /// The same for the block of claims and hold areas.
-inline constexpr uint32_t hold_memory_format = 6;
+inline constexpr uint32_t hold_memory_format = 7;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
@@ -128,12 +129,14 @@ struct ClaimCounters {
   std::array<SharedWord, 2> keep_offset;  ///< By copy, for readers that lack the node's configuration.
 };
 
-/// How a ring's writer and the readout node tell each other of changes to a hold area. All only grow.
+/// How a ring's writer and the readout node tell each other of changes to a hold area.
 struct Handover {
-  /// Positions, which go round the slots. Between the two, slots may have copies that the writer has made.
+  /// Positions, which only grow, and go round the slots. Between the two, slots may have copies that the
+  /// writer has made.
   std::atomic<uint64_t> adopted;
   std::atomic<uint64_t> written;
   std::atomic<uint64_t> releases;  ///< Changes when a slot has become free.
+  SharedWord dump_frames;          ///< How many slots have frames that only dumps claim.
 };
 
 /// The claims and hold areas of one readout node. Most of it is never touched unless the cluster stalls.
@@ -143,10 +146,12 @@ struct HoldLayout {
   /// The one of this size, whatever `hold_s` it was made with. If there is none, it is the next larger.
   static HoldLayout of_size(uint64_t bytes, const RingLayout& rings);
 
-  /// With one for a copy that a frozen process has not finished, and one for a frame that both have copied.
-  int64_t all_slots() const { return slots + 2; }
+  /// With one for a copy that a frozen process has not finished, one for a frame that both have copied, and
+  /// one in case both take the dumps' last.
+  int64_t all_slots() const { return 2 * slots + 3; }
 
-  int64_t slots = 0;  ///< The frames in each hold area.
+  int64_t slots = 0;  ///< The frames that each hold area has for triggers. It has as many again for dumps.
+  std::vector<LinkId> links;  ///< Ascending.
   uint64_t frame_bytes = 0;
   std::vector<ModuleId> modules;        ///< Those that the node has a link of, ascending.
   std::vector<uint32_t> module_places;  ///< By link: its module's place among them.
@@ -156,6 +161,8 @@ struct HoldLayout {
   Region<FetchClaim> fetch_claims;  ///< A circular queue.
   std::array<Region<std::byte>, 2> keeps;
   std::array<Region<SharedWord>, 2> claimed_frames;  ///< By module. See ClaimedFrames.
+  Region<SharedWord> dump_claims;                    ///< One. Its lowest bit says which of the next counts.
+  std::array<Region<SharedWord>, 2> dump_frames;     ///< By link. See ClaimedFrames.
   Region<Handover> handovers;                        ///< By link.
   Region<std::atomic<uint32_t>> copied_to;           ///< By the ring's slot, then link. See HoldSlots.
   Region<SampleRange> repeated;                      ///< As in Kept, and then empty ones.

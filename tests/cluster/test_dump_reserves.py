@@ -10,7 +10,6 @@ from harness.waiting import now, sleep_until
 from test_dump_faults import accepted, dump
 
 
-@open_bug(875, "a later trigger takes a dump's hold")
 def test_a_later_trigger_leaves_a_dump_its_hold(running):
     cluster = running(**SMALL, settings={"detector.hold_s": 6})
     client = accepted(cluster, dump("supernova", 10))
@@ -21,8 +20,7 @@ def test_a_later_trigger_leaves_a_dump_its_hold(running):
     sleep_until(now() + 6 * SECOND)
     resume()
     (outcome,) = client.finish()
-    with known_bug():
-        assert outcome.last["complete"]
+    assert outcome.last["complete"]
 
 
 @open_bug(876, "another program takes a dump's room", always_shows=False)

@@ -114,8 +114,9 @@ class DumpRig final : public SimulatedStorage, private Machine {
   std::optional<ShareReport> share;
   std::vector<StorageId> drained;
   uint64_t speed = 0;
-  std::set<uint32_t> silent;  ///< Links.
-  Duration lag{};             ///< Of all links.
+  std::set<uint32_t> silent;   ///< Links.
+  Duration lag{};              ///< Of all links.
+  int64_t first_link_lag = 0;  ///< In samples, beyond that.
   Duration leaders_lead{};
   bool is_led = true;
   bool is_given_up = false;  ///< Then readout-1 has the order.
@@ -132,7 +133,8 @@ class DumpRig final : public SimulatedStorage, private Machine {
       const SampleIndex to = std::max(from, sample_in(-lag));
       for (uint32_t link = 0; link < rings_.layout.links.size(); ++link) {
         if (!silent.contains(link)) {
-          rings_.write(link, {from, to});
+          const int64_t behind = link == 0 ? first_link_lag : 0;
+          rings_.write(link, {from - behind, to - behind});
         }
       }
       write_links(to);

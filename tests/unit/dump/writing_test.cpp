@@ -184,6 +184,105 @@ TEST(Dump, LeavesTheHoldAreaToTheLeadersClaims) {
   EXPECT_EQ(rig.share->trouble, "no storage node takes it");
 }
 
+/// An outage of the readout process, or else of all storage, that is nearly as long as buffer and hold.
+struct DumpHold : testing::TestWithParam<bool> {
+  static Config long_hold() {
+    Config config = dump_config();
+    config.hold = 20s;  // Longer than the packs that a writer keeps in hand.
+    return config;
+  }
+  void go_out() { each_victim(&SimWorld::pause); }
+  void come_back_after(Duration outage = 22'500ms) {
+    rig.loop.run_for(outage);
+    each_victim(&SimWorld::resume);
+  }
+  void each_victim(void (SimWorld::*act)()) {
+    for (uint32_t node = 0; node < (GetParam() ? 1 : rig.size()); ++node) {
+      std::invoke(act, GetParam() ? rig.readout() : rig.world(node));
+    }
+  }
+  void expect_kept() {
+    rig.fetch({{LinkId{0}, LinkId{2}}, rig.kept});
+    ASSERT_TRUE(rig.loop.run_until([&] { return rig.fetched.has_value(); }));
+    EXPECT_THAT(rig.fetched->pieces.at(0).value().gaps, IsEmpty());
+  }
+
+  DumpRig rig{1, long_hold()};
+};
+INSTANTIATE_TEST_SUITE_P(, DumpHold, testing::Bool(),
+                         [](const auto& is_readout) { return is_readout.param ? "readout" : "storage"; });
+
+TEST_P(DumpHold, IsNotSpentOnTheTimesOfANeighbourThatLags) {
+  rig.silent = {0};
+  rig.loop.run_for(7s);
+  rig.first_link_lag = 7000;
+  rig.silent.clear();
+  rig.loop.run_for(4s);
+  rig.order(0s, 33s);
+  rig.loop.run_for(9s);
+  go_out();
+  come_back_after();
+  expect_complete(rig);
+}
+
+TEST_P(DumpHold, IsNotSpentOnTheTimesOfANeighbourThatIsSilent) {
+  rig.order(0s, 33s);
+  rig.silent = {0};
+  rig.loop.run_for(9s);
+  go_out();
+  come_back_after();
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), Each(Field(&Gap::link, LinkId{0})));
+}
+
+TEST_P(DumpHold, IsNotSpentOnTimesThatHadLeftTheRing) {
+  rig.loop.run_for(20s);
+  const SampleIndex oldest = rig.sample_in(-rig.config.buffer);
+  rig.order(-20s, 20s);
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.share && rig.share->is_secured; }));
+  go_out();
+  come_back_after(19s);
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), Each(Field(&Gap::range, Field(&SampleRange::end, testing::Le(oldest)))));
+}
+
+TEST_P(DumpHold, IsNotTakenByTriggers) {
+  for (const Duration begin : {-7s, 10s}) {
+    rig.order(0s, 35s);
+    rig.kept = {whole_frames({rig.sample_in(4s + begin), rig.sample_in(4s + begin + 19'900ms)})};
+    rig.loop.run_for(4s);
+    go_out();
+    come_back_after();
+    expect_complete(rig);
+    rig.fetched.reset();
+    expect_kept();
+  }
+}
+
+TEST_P(DumpHold, TakesNothingFromTriggersInAnyOutage) {
+  rig.order(0s, 50s);
+  rig.kept = {whole_frames({rig.sample_in(30s), rig.sample_in(49'900ms)})};
+  rig.loop.run_for(1s);
+  go_out();
+  come_back_after(60s);
+  expect_kept();
+}
+
+TEST(Dump, InheritsNoMoreFromSavedTriggersThanFitsItsHold) {
+  DumpRig rig;
+  for (SimDisk& disk : rig.disks) {
+    disk.conditions.hung = true;
+  }
+  rig.order(0s, 60s);
+  for (int trigger = 0; trigger < 3; ++trigger) {
+    rig.kept = {whole_frames({rig.sample_in(3s), rig.sample_in(4900ms)})};
+    rig.loop.run_for(12s);
+  }
+  rig.fetch({{LinkId{0}, LinkId{2}}, rig.kept});
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.fetched.has_value(); }));
+  EXPECT_THAT(rig.fetched->pieces.at(0).value().gaps, IsEmpty());
+}
+
 TEST(Dump, WritesElsewhereWhileItsStorageNodeIsOut) {
   for (const bool is_frozen : {false, true}) {
     DumpRig rig;
@@ -352,6 +451,40 @@ TEST(Dump, ARestartedWriterWaitsForAnyDiskThatMayHaveItsManifests) {
   EXPECT_FALSE(rig.gets_two_copies(60s));
   EXPECT_THAT(rig.share->trouble, testing::HasSubstr(fmt::format("storage-{}", third)));
   rig.world(third).resume();
+  expect_complete(rig);
+}
+
+TEST(Dump, ARestartedWriterNeedsNoDiskThatHasNothingOfIt) {
+  for (const int restarts : {1, 2}) {
+    DumpRig rig(1, dump_config(4));
+    rig.world(second_of(rig) == 3 ? 2 : 3).crash();
+    rig.order(0s, 8s);
+    rig.loop.run_for(2s);
+    for (int restart = 0; restart < restarts; ++restart) {
+      rig.readout().crash();
+      rig.start_readout();
+    }
+    rig.loop.run_for(1s);
+    rig.order(-4200ms, 5s);
+    expect_complete(rig);
+  }
+}
+
+TEST(Dump, ARestartedWriterTakesALaterDumpFromTheRingsWhileItSearches) {
+  DumpRig rig;
+  rig.order(0s, 8s);
+  rig.loop.run_for(2s);
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.world(node).pause();
+  }
+  rig.readout().crash();
+  rig.start_readout();
+  rig.loop.run_for(1s);
+  rig.order(-4200ms, 5s);
+  rig.loop.run_for(1s);
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.world(node).resume();
+  }
   expect_complete(rig);
 }
 

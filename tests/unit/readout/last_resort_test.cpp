@@ -75,9 +75,9 @@ TEST_F(LastResort, CopiesAreFreedThoughTheirClaimEndsBeforeTheNodeHasSeenThem) {
 }
 
 TEST_F(LastResort, WithAFullHoldAreaTheLinkGoesOnAndCopiesAgainOnceThereIsRoom) {
-  keep({at(0, 1280), at(6400, 6464)});
+  keep({at(0, 1920), at(6400, 6464)});
   away_for(5000);
-  EXPECT_EQ(fetch(on_link(0, 0, 1280)), Gaps{gap(0, 832, 1280, GapReason::overwritten)});
+  EXPECT_EQ(fetch(on_link(0, 0, 1920)), Gaps{gap(0, 1600, 1920, GapReason::overwritten)});
   EXPECT_EQ(fetch(on_link(0, 4000, 5000)), complete);
   keep({at(6400, 6464)});
   away_for(5000);

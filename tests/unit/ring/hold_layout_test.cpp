@@ -21,9 +21,9 @@ TEST(HoldLayout, NoRegionMovesWithoutANewFormat) {
                                      holds.samples.offset,
                                      holds.size};
   // Other numbers need a format that no build has had.
-  EXPECT_EQ(hold_memory_format, 6U);
-  EXPECT_EQ(places, (std::vector<uint64_t>{64, 128, 192, 327872, 344640, 345408, 345536, 345984, 346112,
-                                           346560, 383488}));
+  EXPECT_EQ(hold_memory_format, 7U);
+  EXPECT_EQ(places, (std::vector<uint64_t>{64, 128, 192, 327872, 344640, 353792, 353920, 354368, 354496,
+                                           355328, 410688}));
 }
 
 }  // namespace
