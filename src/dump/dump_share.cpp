@@ -34,8 +34,10 @@ DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
       copied_at_(began_) {
   if (known.synced != 0U) {
     search_ = {SamplesByLink(known.unwritten), SamplesByLink(known.written), !known.synced};
-  } else {
-    synced_ = 0;
+  }
+  // The standing orders may have had no room for the list.
+  if (!search_ || !known.written.empty()) {
+    synced_ = known.synced;
   }
 }
 
@@ -57,10 +59,14 @@ void DumpShare::order(Terms terms, Duration ends_in) {
 }
 
 /// A gap would hide an earlier writer's samples. So during a search it leaves out what is known to be
-/// written, and whatever these rings cannot give. No clock has a say in that (T5).
+/// written. If there may be more, it also leaves out whatever these rings cannot give. No clock has a say in
+/// that (T5).
 SamplesByLink DumpShare::to_write() const {
   if (!terms_.has_rings || !search_) {
     return terms_.has_rings ? terms_.wanted : SamplesByLink{};
+  }
+  if (synced_) {
+    return terms_.wanted - search_->written;
   }
   SamplesByLink in_doubt = search_->written;
   for (const auto& [link, samples] : terms_.wanted.sets()) {
@@ -105,8 +111,8 @@ bool DumpShare::is_covered() const {
 void DumpShare::follow_writer() {
   const ManifestChain& chain = writer_->chain();
   followed_head_ = chain.head() ? std::optional(chain.head()->blob.id) : std::nullopt;
-  if (!search_ && followed_head_) {
-    synced_ = DumpSeries::count_of(*followed_head_) + 1;
+  if ((!search_ || synced_) && followed_head_) {
+    synced_ = std::max(synced_.value_or(0), DumpSeries::count_of(*followed_head_) + 1);
   }
   follow_links();
   has_changed_ = true;
@@ -179,7 +185,8 @@ void DumpShare::search() {
       return;
     }
   }
-  if (census_.first_unaccounted()) {
+  const bool has_found_all = synced_ && (search_->written - writer_->chain().covered()).empty();
+  if (!has_found_all && census_.first_unaccounted()) {
     if (!(terms_.wanted - unwritten_ - writer_->chain().covered()).empty()) {
       census_.widen();
     }

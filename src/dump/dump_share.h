@@ -11,8 +11,8 @@ namespace pluck {
 ///
 /// A ShareWriter begins at once with what the rings have. Older samples may be in an earlier writer's
 /// manifests, and must not be listed as gaps, so they wait until those have been searched for and joined to
-/// the chain. Only the word of every storage node shows that there are no more (S2), so no time ends a
-/// search.
+/// the chain. No time ends a search. It ends once it has found all that the standing orders list, or else
+/// with the word of every storage node (S2).
 ///
 /// Then it watches the storage nodes make the second copies. If blobs are lost for good meanwhile, it builds
 /// a chain without them and starts a writer on that, which lists their samples as gaps.
@@ -79,7 +79,7 @@ class DumpShare {
 
   DumpTools tools_;
   ShareName name_;
-  std::optional<uint32_t> synced_;  ///< Nothing until the search is over.
+  std::optional<uint32_t> synced_;  ///< Nothing during a search for manifests that no standing orders list.
   Terms terms_;
   Instant began_;
   ShareClock clock_;
