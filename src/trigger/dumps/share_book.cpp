@@ -5,8 +5,10 @@
 namespace pluck {
 
 bool ShareBook::Volume::is_secured() const {
-  return std::ranges::all_of(
-      shares, [](const Share& share) { return share.is_abandoned || share.report.is_secured; });
+  return !has_rings || std::ranges::all_of(shares, [](const Share& share) {
+    // An abandoned share's report is not its own node's, which may still come back.
+    return share.is_abandoned ? share.has_written || share.is_excluded : share.report.is_secured;
+  });
 }
 
 bool ShareBook::Volume::is_written() const {
@@ -95,17 +97,16 @@ Duration ShareBook::time_left(const Volume& volume, const Share& share) const {
 /// Whether its node may hold samples for it that are on no disk, and are still wanted.
 bool ShareBook::is_owed(const Volume& volume, const Share& share) const {
   const uint32_t own = share.plan.order.share.readout;
-  const auto is_excluded = [this](const Piece& piece) {
-    return (RangeSet<LinkId>{{piece.links}} - log_.state().excluded).empty();
-  };
   return volume.ordered.contains(own) && !share.has_written &&
-         !promises_.is_written_off(own, volume.last_dump) &&
-         !std::ranges::all_of(share.plan.order.wanted, is_excluded);
+         !promises_.is_written_off(own, volume.last_dump) && !share.is_excluded;
 }
 
 void ShareBook::choose_holder(const Volume& volume, Share& share) {
   const uint32_t own = share.plan.order.share.readout;
   const bool is_over = time_left(volume, share) <= 0s;
+  share.is_excluded = std::ranges::all_of(share.plan.order.wanted, [this](const Piece& piece) {
+    return (RangeSet<LinkId>{{piece.links}} - log_.state().excluded).empty();
+  });
   share.is_awaited =
       volume.has_rings && readouts_.is_given_up(own) && !share.is_abandoned && is_owed(volume, share);
   share.is_given_up = !volume.has_rings || (readouts_.is_given_up(own) && !share.is_awaited);

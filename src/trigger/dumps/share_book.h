@@ -25,6 +25,7 @@ class ShareBook {
     uint64_t ordered_in = 0;   ///< A serial.
     bool has_written = false;  ///< Its own node has said that all of it is on a disk.
     bool is_awaited = false;   ///< Its node has long been silent, and yet it is not given up.
+    bool is_excluded = false;  ///< All of its links are, by now.
     bool is_given_up = false;
     bool is_abandoned = false;  ///< It is given up, and the window is over.
     ShareReport report;
@@ -40,7 +41,7 @@ class ShareBook {
     /// The readout nodes that have had an order for any of its dumps, and so may have stored some of each.
     RangeSet<uint32_t> ordered;
 
-    /// Whether every node has its order, unless it is too late for that.
+    /// Whether every node has its order, or has nothing more to give.
     bool is_secured() const;
     bool is_written() const;
     /// Nothing until all shares have two copies.

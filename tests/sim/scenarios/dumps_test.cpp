@@ -159,6 +159,18 @@ TEST_P(Dumps, AreNotAcceptedWhileAHostThatIsGivenUpLacksTheOrder) {
   EXPECT_TRUE(accepted(attempt).is_open());
 }
 
+TEST_P(Dumps, AreNotAcceptedAfterTheirWindowWhileAHostLacksTheOrder) {
+  Trial& trial = begin();
+  trial.faults.pause(trial.node(Role::readout, 0).id, 1h);
+  trial.run_for(2 * trial.config.buffer);
+  hold_up_the_drain(trial);
+  const Attempt& attempt = trial.submit(dump(1s));
+  trial.run_for(5s);
+  EXPECT_FALSE(attempt.trigger);
+  carry_out(SetExcluded{{LinkId{0}, trial.config.links_of_readout(0).back() + 1}, true});
+  EXPECT_TRUE(accepted(attempt).is_open());
+}
+
 TEST_P(Dumps, ReachAHostThroughABuilder) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
@@ -173,8 +185,8 @@ TEST_P(Dumps, ListADeadHostAndAnExcludedLink) {
   trial.faults.power_off(trial.node(Role::readout, 0).host, 1h);
   trial.run_for(2 * trial.config.buffer);
   const Attempt& attempt = trial.submit(dump());
-  trial.await("acceptance", [&] { return attempt.trigger.has_value(); }, very_long + 1500ms);
-  answered(attempt, 60s);
+  trial.await("acceptance", [&] { return attempt.trigger.has_value(); }, 60s);
+  EXPECT_FALSE(attempt.is_open()) << "it is accepted only with its record";
   const SampleRange all = trial.config.detector.samples_in(attempt.decision.window());
   EXPECT_THAT(gaps_of(attempt), testing::ElementsAre(Gap{LinkId{0}, all, GapReason::readout_unreachable},
                                                      Gap{LinkId{1}, all, GapReason::excluded},
