@@ -299,7 +299,8 @@ struct RecordedLag {
   Duration length{};
 };
 
-/// A dump that has no Saved entry yet. A leader needs no other page to give it one.
+/// A dump that has no Saved entry yet. A leader needs no other page to give it one, but for
+/// DumpLog::hits_page.
 struct OpenDump {
   Accepted accepted;
   PageNumber accepted_in;
@@ -312,6 +313,10 @@ struct OpenDump {
   DetectorTime accepted_at;
   std::optional<DetectorTime> written_at;  ///< Since when all of its volume has had a first copy.
   RangeSet<uint32_t> ordered;              ///< The readout nodes that are known to have had the order.
+
+  Since<5> version_5;
+  /// Of the decision, if its hits are left out here. A retry is then known even if they are lost.
+  std::optional<uint64_t> fingerprint;
 };
 
 struct DumpLog {
@@ -320,6 +325,11 @@ struct DumpLog {
   /// The runs that saved a dump while they were not cut into volumes, until that is archived, and perhaps
   /// others between them.
   RangeSet<RunNumber> uncut_runs;
+
+  Since<5> version_5;
+  /// The latest page whose state has all hits of the open dumps, or 0 if none has many. Others leave them
+  /// out.
+  PageNumber hits_page;
 };
 
 /// A readout node that is silent, or fails to deliver. See trigger/peers/readout_promises.h.

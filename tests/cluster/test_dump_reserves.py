@@ -43,7 +43,6 @@ def test_another_program_leaves_a_dump_its_room(configured, cleanup):
         assert outcome.last["complete"]
 
 
-@open_bug(877, "every page repeats the hits of open dumps")
 def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):
     cluster = running(**SMALL)
     hits = [{"link": n % 4, "t": now() + n, "charge": 4000 + n} for n in range(1000)]
@@ -52,5 +51,4 @@ def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):
     assert cluster.results(decision("beside them")) == ["saved"]
     cluster.kill_everything()
     page = blobs.page_with(cluster, "beside them")
-    with known_bug():
-        assert len(page.data) < 16_384
+    assert len(page.data) < 16_384

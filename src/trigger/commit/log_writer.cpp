@@ -8,6 +8,7 @@
 #include "log/selection.h"
 #include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
+#include "trigger/dump_hits.h"
 #include "trigger/late_witnesses.h"
 
 namespace pluck {
@@ -360,13 +361,14 @@ void LogWriter::seal() {
   const uint64_t room = padded_size(usual_header_bytes + page.events.size() + page.entries.size());
   sealed_bytes_ += room;
   count_volume_bytes(state_, room);
-  uncommitted_.push_back(
-      {std::move(page.contents),
-       page.events,
-       page.entries,
-       {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_, std::move(page.interim)},
-       std::exchange(arrivals_, {}),
-       std::exchange(slow_commits_, {})});
+  choose_hits_page(state_, draft_page_);
+  uncommitted_.push_back({std::move(page.contents),
+                          page.events,
+                          page.entries,
+                          {last_accepted_, std::move(page.saved), without_repeated_hits(state_, draft_page_),
+                           draft_page_, draft_since_, std::move(page.interim)},
+                          std::exchange(arrivals_, {}),
+                          std::exchange(slow_commits_, {})});
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;

@@ -42,7 +42,12 @@ DumpStage::DumpStage(const TriggerContext& context, Parts parts)
 
 DumpStage::Unanswered& DumpStage::track(const OpenDump& dump) {
   const DecisionId id = DecisionId::of(dump.accepted.decision);
-  parts_.keys.add(id, dump.accepted.trigger, fingerprint_of(dump.accepted.decision));
+  if (dump.fingerprint) {
+    spdlog::error("the hits of the dump that is trigger {} of run {} were in a lost page",
+                  number_of(dump.accepted.trigger), run_of(dump.accepted.trigger));
+  }
+  parts_.keys.add(id, dump.accepted.trigger,
+                  dump.fingerprint.value_or(fingerprint_of(dump.accepted.decision)));
   return unanswered_[dump.accepted.trigger] = {id, volume_of(dump), dump.accepted_in};
 }
 

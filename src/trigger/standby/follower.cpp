@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/volumes.h"
+#include "trigger/dump_hits.h"
 #include "trigger/intake/candidate.h"
 
 namespace pluck {
@@ -70,6 +71,11 @@ bool Follower::advance_to(const std::optional<BlobRef>& head, Instant now) {
   stage_ = Stage::reading_head;
   scan_ = std::make_unique<LogScan>(LogScan::OnePage{}, blobs_, *head);
   return false;
+}
+
+Ledger Follower::take_ledger() {
+  restore_hits(ledger_.header.state, ledger_.with_hits);
+  return std::exchange(ledger_, {});
 }
 
 bool Follower::keeps_up(Instant now) const {
@@ -180,7 +186,8 @@ void Follower::start_afresh_from(PageNumber first) {
   first_page_ = first;
   const LogState& state = target_.header.state;
   RangeSet<PageNumber> earlier = target_.header.ungated;
-  for (const PageNumber page : {state.run_page, state.configured_page, state.archived_runs_page}) {
+  for (const PageNumber page :
+       {state.dumps.hits_page, state.run_page, state.configured_page, state.archived_runs_page}) {
     earlier.add({page, page + 1});
   }
   scan(Stage::applying, [first, earlier](const PageContents& contents) {
@@ -277,6 +284,10 @@ void Follower::on_hole(const Hole& hole) {
 }
 
 void Follower::note_settings(const Page& page, const PageBody& body) {
+  if (const DumpLog& dumps = page.header.state.dumps;
+      dumps.hits_page == page.header.number && dumps.hits_page > ledger_.with_hits.hits_page) {
+    ledger_.with_hits = dumps;
+  }
   for (const RunEvent& event : body.events) {
     if (std::optional<RunEvent> restatement = as_restatement(event, page.header.number)) {
       ledger_.settings = std::get<RunRestated>(restatement->what).start.settings;

@@ -28,6 +28,7 @@ struct Ledger {
   std::optional<Configured> configured;  ///< The latest, unless that is lost.
   PageNumber configured_page;
   ArchivedRuns archived_runs;  ///< The latest that could be read.
+  DumpLog with_hits;           ///< As in the latest DumpLog::hits_page that could be read.
   KeyIndex keys;
   TriggerTable unsaved;               ///< With what the log says of them.
   InterimRecords interim;             ///< Of some of those.
@@ -60,7 +61,8 @@ class Follower {
   /// That of the newest page that has been read, or null. A ledger that is catching up has older ones.
   const LogState* newest_state() const;
   const Ledger& ledger() const { return ledger_; }
-  Ledger take_ledger() { return std::exchange(ledger_, {}); }
+  /// Its open dumps have their hits.
+  Ledger take_ledger();
   /// Why the last attempt failed, if it did.
   const std::optional<Error>& error() const { return error_; }
 

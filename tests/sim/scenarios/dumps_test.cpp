@@ -171,6 +171,21 @@ TEST_P(Dumps, AreNotAcceptedAfterTheirWindowWhileAHostLacksTheOrder) {
   EXPECT_TRUE(accepted(attempt).is_open());
 }
 
+TEST_P(Dumps, KeepTheirHitsWithoutRepeatingThem) {
+  Trial& trial = begin(with_archive(small_config()));
+  const Hit hit{LinkId{0}, trial.loop.clock(), 1'000'000};
+  const Attempt& attempt = draining(trial, dump(1s, ActiveModules{std::vector(500, hit)}));
+  const OpenDump open = trial.ledger.state().dumps.open.at(0);
+  EXPECT_LT(encode(open).size(), 500);
+  trial.await("its page to be freed", [&] { return trial.ledger.state().first_page > open.accepted_in; });
+  lose_trigger_nodes_and_etcd();
+  const Attempt& retry = trial.submit(attempt.decision, 1);
+  trial.await("the retry's acceptance", [&] { return retry.trigger.has_value(); });
+  EXPECT_TRUE(retry.is_open());
+  // The ledger compares the record's decision with the accepted one.
+  EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
+}
+
 TEST_P(Dumps, ReachAHostThroughABuilder) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
