@@ -228,6 +228,12 @@ struct PageContents {
   RangeSet<TriggerId> saved;
   RangeSet<DetectorTime> windows;  ///< The time and the window of each accepted decision.
   RangeSet<RunNumber> events;
+
+  Since<5> version_5;
+  /// Parts of dumps' windows that have no decision's own time. This set is never wider than the truth.
+  RangeSet<DetectorTime> undecided;
+
+  RangeSet<DetectorTime> decision_times() const { return windows - undecided; }
 };
 
 struct CatalogEntry {

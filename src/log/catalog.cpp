@@ -16,13 +16,28 @@ void coarsen(PageContents& contents, size_t limit) {
   contents.saved.coarsen(limit);
   contents.windows.coarsen(limit);
   contents.events.coarsen(limit);
+  if (!contents.undecided.empty()) {
+    RangeSet<DetectorTime> times = contents.decision_times();
+    times.coarsen(limit);
+    contents.undecided = contents.windows - times;
+  }
+}
+
+/// To about a millisecond, so that neighbours merge as they are added. That also takes in the decision's own
+/// time, which may be the window's end.
+TimeRange widened(TimeRange window) {
+  constexpr int64_t low_bits = (1 << 20) - 1;
+  return {detector_time(nanoseconds(window.begin) & ~low_bits),
+          detector_time(nanoseconds(window.end) | low_bits) + 1ns};
 }
 
 CatalogEntry fold(std::span<const CatalogEntry> entries) {
   CatalogEntry folded{.last_page = entries.back().last_page};
   PageContents& all = folded.contents;
   all.pages = {entries.front().contents.pages.begin, entries.back().contents.pages.end};
+  RangeSet<DetectorTime> times;
   for (const CatalogEntry& entry : entries) {
+    times.add(entry.contents.decision_times());
     all.accepted.add(entry.contents.accepted);
     all.saved.add(entry.contents.saved);
     all.windows.add(entry.contents.windows);
@@ -40,19 +55,23 @@ CatalogEntry fold(std::span<const CatalogEntry> entries) {
   if (folded.epochs.size() > max_entry_epochs) {
     folded.epochs.erase(folded.epochs.begin(), folded.epochs.end() - max_entry_epochs);
   }
+  all.undecided = all.windows - times;
   coarsen(all, ranges_for_many_pages);
   return folded;
 }
 
 }  // namespace
 
-/// The window is widened to about a millisecond, so that neighbours merge as they are added. That also takes
-/// in the decision's own time, which may be the window's end.
 void note_accepted(PageContents& contents, TriggerId trigger, TimeRange window) {
-  constexpr int64_t low_bits = (1 << 20) - 1;
   contents.accepted.add({trigger, trigger + 1});
-  contents.windows.add({detector_time(nanoseconds(window.begin) & ~low_bits),
-                        detector_time(nanoseconds(window.end) | low_bits) + 1ns});
+  contents.windows.add(widened(window));
+  contents.undecided.remove(widened(window));
+}
+
+void note_accepted_dump(PageContents& contents, TriggerId trigger, TimeRange window, DetectorTime t) {
+  contents.undecided.add(RangeSet<DetectorTime>{{widened(window)}} - contents.windows);
+  contents.windows.add(widened(window));
+  note_accepted(contents, trigger, {t, t});
 }
 
 PageContents summarise(PageNumber number, const PageBody& body, PageContents contents) {
@@ -75,7 +94,11 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
     }
   }
   for (const Accepted& accepted : body.accepted) {
-    note_accepted(contents, accepted.trigger, accepted.decision.window());
+    if (const Decision& decision = accepted.decision; decision.dump) {
+      note_accepted_dump(contents, accepted.trigger, decision.window(), decision.t);
+    } else {
+      note_accepted(contents, accepted.trigger, decision.window());
+    }
   }
   for (const Saved& saved : body.saved) {
     contents.saved.add({saved.trigger, saved.trigger + 1});

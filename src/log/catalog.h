@@ -8,6 +8,8 @@
 namespace pluck {
 
 void note_accepted(PageContents& contents, TriggerId trigger, TimeRange window);
+/// The same for a dump, whose decision has the time `t`.
+void note_accepted_dump(PageContents& contents, TriggerId trigger, TimeRange window, DetectorTime t);
 
 /// `contents` has what was noted of entries that are not in `body`.
 PageContents summarise(PageNumber number, const PageBody& body, PageContents contents = {});

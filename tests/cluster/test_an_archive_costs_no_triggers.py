@@ -11,7 +11,6 @@ from harness.waiting import now
 from test_archivers import archiving  # noqa: F401
 
 
-@open_bug(976, "new decisions end in `unknown` after a dump of an excluded module")
 def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tape(archiving):  # noqa: F811
     cluster, pair = archiving()
     cluster.pluck("exclude", "--module", 1)
@@ -28,8 +27,7 @@ def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tap
     cluster.pluck("handover", standby)
     client = cluster.client([decision("new", now() + SECOND)])
     client.transcript()
-    with known_bug():
-        assert client.heard("saved"), client.heard("unknown", "refused")
+    assert client.heard("saved"), client.heard("unknown", "refused")
 
 
 @open_bug(977, "empty disks are called full after a short stall", always_shows=False)

@@ -42,7 +42,11 @@ void PageDraft::add_accepted(TriggerId trigger, const Candidate& candidate, uint
   accepted_.put(cursor);
   accepted_.put(candidate.modules);
   ++accepted_count_;
-  note_accepted(contents_, trigger, candidate.window);
+  if (candidate.is_dump) {
+    note_accepted_dump(contents_, trigger, candidate.window, candidate.id.t);
+  } else {
+    note_accepted(contents_, trigger, candidate.window);
+  }
 }
 
 uint32_t PageDraft::place_of(const PackRef& pack) {

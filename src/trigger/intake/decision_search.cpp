@@ -19,7 +19,7 @@ DecisionSearch::DecisionSearch(BlobSource& blobs, const BlobRef& head, std::vect
   for (const DetectorTime t : times) {
     times_.add({t, t + 1ns});
   }
-  scan([this](const PageContents& contents) { return times_.overlaps(contents.windows); });
+  scan([this](const PageContents& contents) { return times_.overlaps(contents.decision_times()); });
 }
 
 void DecisionSearch::scan(LogScan::Wanted wanted) {
@@ -71,7 +71,7 @@ void DecisionSearch::take(const Page& page, Budget& budget) {
 
 void DecisionSearch::note_hole(const Hole& hole) {
   if (!seeks_records_) {
-    (hole.unreachable ? unreachable_times_ : lost_times_).add(hole.contents.windows);
+    (hole.unreachable ? unreachable_times_ : lost_times_).add(hole.contents.decision_times());
   } else if (hole.unreachable) {
     unreachable_records_.add(hole.contents.saved);
   }

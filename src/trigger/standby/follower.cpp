@@ -94,7 +94,7 @@ void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {
     const bool is_freed = contents.pages.end <= target_.header.state.first_page;
     if (is_freed && stage_ == Stage::finding_start && wanted(contents)) {
-      skipped_times_.add(contents.windows);
+      skipped_times_.add(contents.decision_times());
     }
     return !is_freed && wanted(contents);
   };
@@ -276,7 +276,7 @@ void Follower::on_hole(const Hole& hole) {
   } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {
     spdlog::error("log pages {} to {} are lost", lost.pages.begin, lost.pages.end - 1);
     follows_hole_ = true;
-    ledger_.keys.doubt(lost.windows);
+    ledger_.keys.doubt(lost.decision_times());
     for (const TriggerRange triggers : lost.saved.ranges) {
       ledger_.give_up(triggers);
     }

@@ -8,6 +8,32 @@
 namespace pluck {
 namespace {
 
+TEST(Catalog, KeepsEveryDecisionsTimeAndLittleElseOfADumpsWindow) {
+  const DetectorTime start = DetectorTime{} + 1h;
+  PageHeader header;
+  std::vector<std::pair<PageNumber, DetectorTime>> times;
+  for (PageNumber number{1}; number.value <= 200; ++number) {
+    PageBody body;
+    for (int decisions = 0; decisions < 12; ++decisions) {
+      const bool is_dump = times.size() % 7 == 0;
+      const DetectorTime t = start + std::ssize(times) * 7919 % 20'000 * 1ms;
+      body.accepted.emplace_back().decision = {
+          .t = t, .before = 10ms, .after = is_dump ? 280s : 0s, .dump = is_dump};
+      times.emplace_back(number, t);
+    }
+    header.contents = summarise(number, body);
+    header.catalog = catalog_after({}, header);
+    for (const CatalogEntry& entry : header.catalog) {
+      const RangeSet<DetectorTime> listed = entry.contents.decision_times();
+      ASSERT_FALSE(listed.overlaps(TimeRange{start + 21s, start + 1h}));
+      ASSERT_LE(entry.contents.undecided.ranges.size(), 16);
+      for (const auto& [page, t] : times) {
+        ASSERT_TRUE(!entry.contents.pages.contains(page) || listed.contains(t));
+      }
+    }
+  }
+}
+
 TEST(Catalog, CoversEveryEarlierPageAndStaysSmall) {
   PageHeader header;
   for (PageNumber number{1}; number.value <= 5000; ++number) {
