@@ -2,7 +2,7 @@
 """Measures the path from the rings to two synced copies, in GB of the union for each CPU-second.
 
 The seconds are those of the readout nodes, builders and storage nodes. Each trial plays `bulk` or `drifts`
-into a new `deep` cluster on this machine, and verifies every record. The builds take turns. It needs 28 GB of
+into a new `deep` cluster on this machine, and verifies every record. The builds take turns. It needs 35 GB of
 /dev/shm, or less with --modules and --buffer.
 """
 

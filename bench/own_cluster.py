@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-# With the 10 s of `wide`, the rings alone take 20 GB.
+# With the 10 s of `wide`, the rings alone take 26 GB.
 BUFFER_S = 4
 LOOPBACK_CONTROL = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
