@@ -14,8 +14,8 @@ constexpr Duration time_to_reconnect = 1500ms;
 constexpr Duration time_to_tell_lead = 1s;
 /// Clocks that are closer than this may count as equal.
 constexpr Duration least_lead = 200ms;
-/// New rings repeat no time that was recorded by a host which is ahead by no more than this.
-constexpr Duration unnoticed_skew = 100ms;
+/// The log may put the end of a module's last record this much too late. See RecordedTimes.
+constexpr Duration recorded_slack = 100ms;
 /// What a hold area needs beside the lead and the claims.
 constexpr Duration room_beside_lead = 500ms;
 /// For a dump's writer to sync a sample and the manifest that names it.
@@ -245,7 +245,7 @@ Duration GapChecker::reached_by(Range<Duration> loss, Duration latest) const {
   return led == ledger_.pages().end() ? latest : std::min(latest, led->committed_at);
 }
 
-/// New rings on a host that is behind another take the times that the other has recorded for their own. One
+/// Rings that are made again faster than any real host boots may take their first times for spent. One
 /// sample of a module's first link on that node then marks each record of those times.
 bool GapChecker::marks_a_recorded_time(const Gap& gap, Duration taken, Duration saved_at) const {
   const uint32_t node = config_.readout_of(gap.link);
@@ -253,12 +253,9 @@ bool GapChecker::marks_a_recorded_time(const Gap& gap, Duration taken, Duration 
   while (config_.readout_of(first) != node) {
     ++first;
   }
-  const Duration behind =
-      std::ranges::max(readouts_ | std::views::transform(&Readout::skew)) - readouts_[node].skew;
   return gap.reason == GapReason::link_gap && gap.range.size() == 1 && gap.link == first &&
          std::ranges::any_of(readouts_[node].memory_losses, [&](Range<Duration> loss) {
-           return behind > unnoticed_skew && loss.end < saved_at &&
-                  taken < reached_by(loss, saved_at) + behind;
+           return loss.size() < recorded_slack && loss.end < saved_at && taken < loss.begin + recorded_slack;
          });
 }
 
