@@ -52,6 +52,13 @@ bool is_yet_to_come(const fs::path& folder, RunNumber run) {
          });
 }
 
+/// Such a volume ends after this one, as when one of its triggers has waited for a readout node.
+bool has_unclosed_volume_before(const VolumeName& name, const LogState& at_its_end) {
+  return std::ranges::any_of(at_its_end.volumes.waiting, [&](const LoggedVolume& volume) {
+    return run_of(volume.id) == name.run && number_of(volume.id) < name.number && !volume.end;
+  });
+}
+
 bool has_any_samples(const RunVolumes& stock) {
   return std::ranges::any_of(stock.files(), [](const RunVolumes::File& file) {
     return file.volume->manifest->has_samples() && file.volume->manifest->records > 0;
@@ -208,6 +215,19 @@ Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchiv
     head = *page;
   }
   PLUCK_TRY(head);
+  if (!newest.is_last() && has_unclosed_volume_before(newest.name, head->header.state)) {
+    const FolderSearch search = search_in(folder, archive.volumes->loose, run.number, SearchDepth::all);
+    PLUCK_TRY(search.volumes);
+    for (const FoundVolume& volume : *search.volumes) {
+      if (volume.manifest && !is_dump_volume(volume.name.number) && archive.volumes->is_own(volume) &&
+          volume.manifest->run.head_place.page > head->header.number) {
+        const RunInfo& its = volume.manifest->run;
+        const Result<Page> later = shelf.read_page(its.head, its.head_place.page);
+        head = is_lost(later) ? head : later;
+        PLUCK_TRY(head);
+      }
+    }
+  }
   const PageHeader& header = head->header;
   run.head = head->ref;
   run.head_place = {header.epoch, header.number};

@@ -144,6 +144,13 @@ std::optional<size_t> VolumeShelf::volume_with(PageNumber page) {
   });
 }
 
+/// Any earlier one may have it then, since a volume ends only once its last record is saved.
+bool VolumeShelf::lacks_volume_with(PageNumber page) {
+  const std::optional<size_t> place = volume_with(page);
+  const std::optional<Outline>* known = place ? &outline(volumes_[*place]) : nullptr;
+  return known != nullptr && *known && !(*known)->is_last && page >= (*known)->pages.end;
+}
+
 bool VolumeShelf::any_holder(const Sought& sought, absl::FunctionRef<bool(FolderReader&)> is_enough) {
   const BlobId& id = sought.ref.id;
   const auto has_it = [&](Volume& volume) {
@@ -155,9 +162,10 @@ bool VolumeShelf::any_holder(const Sought& sought, absl::FunctionRef<bool(Folder
     return std::ranges::any_of(dumps_, has_it);
   }
   const size_t nearest = sought.near == PageNumber{} ? volumes_.size() : volume_with(sought.near).value_or(0);
+  const bool is_thorough =
+      sought.is_thorough || (sought.near != PageNumber{} && lacks_volume_with(sought.near));
   const auto does = [&](size_t place, size_t distance) {
-    return place < volumes_.size() &&
-           (volumes_[place].was_read || distance <= near_volumes || sought.is_thorough) &&
+    return place < volumes_.size() && (volumes_[place].was_read || distance <= near_volumes || is_thorough) &&
            has_it(volumes_[place]);
   };
   for (size_t distance = 0; distance <= volumes_.size(); ++distance) {
@@ -196,9 +204,13 @@ bool VolumeShelf::lists(const Sought& sought) {
 Result<std::optional<Page>> VolumeShelf::newest_page(Range<PageNumber> pages) {
   std::optional<Page> newest;
   const std::optional<size_t> last = pages.empty() ? std::nullopt : volume_with(pages.end - 1);
+  const bool is_thorough = last && lacks_volume_with(pages.end - 1);
   for (Volume& volume : std::span(volumes_).first(last ? *last + 1 : 0) | std::views::reverse) {
     const std::optional<Outline>& known = outline(volume);
     if (known && known->pages.end <= pages.begin) {
+      if (is_thorough) {
+        continue;
+      }
       break;
     }
     Result<std::optional<Page>> found = open(volume).newest_page(pages);

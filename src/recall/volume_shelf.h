@@ -85,6 +85,7 @@ class VolumeShelf {
   FolderReader& open(Volume& volume);
   const std::optional<Outline>& outline(Volume& volume);
   std::optional<size_t> volume_with(PageNumber page);
+  bool lacks_volume_with(PageNumber page);
   /// Shows the volumes that may have it, the nearest first, until `is_enough`. Says whether one was.
   bool any_holder(const Sought& sought, absl::FunctionRef<bool(FolderReader&)> is_enough);
 

@@ -1,9 +1,11 @@
 """Accepted triggers wait for a readout node that has their samples, until it delivers or is excluded."""
 
+import shutil
 import subprocess
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness.archives import volumes
 from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
 from harness.client import decision, window
@@ -73,7 +75,9 @@ def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F
     assert "1 trigger cannot be saved without readout-0" in alarm and "`pluck exclude` of link 0" in alarm
     assert not cluster.submit(decision("later", modules="all"))[0].last["complete"]
     cluster.spawn("pulse", "--hz", 5, "--modules", 1)
-    eventually(lambda: cluster.status()["archived"], "a later volume to be archived")
+    eventually(lambda: cluster.status()["archived"], "a later record to be archived")
+    earlier = len(volumes(pair[0]))
+    eventually(lambda: len(volumes(pair[0])) >= earlier + 4, "more volumes")
 
     stop = cluster.spawn("run", "stop", stderr=subprocess.PIPE)
     assert "readout-0" in str(stop.stderr.readline())
@@ -85,11 +89,16 @@ def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F
 
     for mend in mends:
         mend()
-    assert not reasons(cluster, client.finish())
+    (waiter,) = client.finish()
+    record = cluster.record(waiter)
+    assert record["complete"]
     assert stop.wait(PATIENCE_S) == 0
     wait_until_archived(cluster, 1)
     for run in (1, 2):
         assert_each_has_all(cluster, pair, run)
+
+    shutil.rmtree(volumes(pair[0])[-1])  # Then only its own volume has its record's page.
+    assert cluster.objects("get", "--archive", pair[0], "--run", *waiter.trigger) == [record]
 
 
 def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):
