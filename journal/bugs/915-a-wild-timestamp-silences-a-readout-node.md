@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** The leader clamps a link's times, and keeps the answer.
 
-**Test.** `Scenario.ALinkWhoseClockIsOffByCenturiesCostsTheOthersOfItsNodeNothing` forces it. `test_a_readout_node_that_has_the_samples_is_waited_for.py::test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing` now waits until the node reports the offset.
+**Test.** `Scenario.ALinkWhoseClockIsOffByCenturiesCostsTheOthersOfItsNodeNothing` forces it. `test_a_readout_node_that_has_the_samples_is_waited_for.py::test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing` now has a dump too, and so failed before.
+First versions of both looked only at ordinary records, and passed without the fix: builders still fetch from a node that the leader has given up.
 
 **Cost.** None.

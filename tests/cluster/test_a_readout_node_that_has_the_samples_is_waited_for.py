@@ -152,8 +152,10 @@ def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(runnin
         cluster.wait_until_healthy()
         board.packets = lambda first: [packet(0, first), packet(1, first, stamp=first | 1 << 55)]
         eventually(lambda: "ahead" in str(cluster.alarms_of("readout-0")), "the node to report the offset")
+        dump = cluster.client([window("dump", now(), now() + 9 * SECOND, send=0, dump=True)])
         begins = range(now() + SECOND, now() + 9 * SECOND, 100 * MS)
         assert not reasons(cluster, cluster.submit(*(window(f"{t}", t, t + MS) for t in begins)))
+        assert not reasons(cluster, dump.finish())
 
 
 def test_a_wrong_mtu_on_the_way_in_is_gone_round_with_many_small_windows(running):

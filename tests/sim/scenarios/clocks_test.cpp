@@ -34,7 +34,8 @@ auto are_all_on_link(uint32_t link) {
 TEST_P(Scenario, ALinkWhoseClockIsOffByCenturiesCostsTheOthersOfItsNodeNothing) {
   Trial& trial = begin(with_link_clock(200 * 365 * 24h));
   trial.run_for(2 * trial.config.ring_length());
-  EXPECT_THAT(gaps_of(trial.submit(decision())), are_all_on_link(0));
+  const Attempt& attempt = accepted(trial.submit(decision(AllModules{}, 3s)));
+  EXPECT_THAT(gaps_of(attempt), are_all_on_link(0));
 }
 
 TEST_P(Scenario, ALinkWhoseClockIsFarOffIsListedAsMissingAtOnce) {
