@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** In a salvaged log, the leader asks the forgotten volumes before it calls a pack lost, and stores one that is there on the nodes again. A folder that cannot be read leaves the question open.
 
-**Test.** `test_retries_call_those_records_complete`. The simulator's excuse is deleted.
+**Test.** `test_retries_call_those_records_complete`. The simulator's excuse is deleted. The finder's script passes once it takes the origin from a volume's new name, which has the run.
 
 **Cost.** None in a log that was never salvaged.
