@@ -134,9 +134,13 @@ def test_excluding_a_node_that_cannot_deliver_frees_its_triggers(running):
     cluster = running(detector=NARROW, hosts=NO_BUILDER_FAR, isolated=True)
     network = cluster.network
     cluster.spawn("pulse", "--hz", 20, "--before", "20ms", "--modules", 1)
-    client = accept_before(
-        lambda: network.drop(["far"], network.others("far"), over_bytes=1000, no_way_round=True), cluster
-    )
+
+    def drop_large_outgoing_packets():
+        # It is the other hosts that would ask for small packets.
+        network.drop(network.others("far"), ["far"], over_bytes=1 << 20, no_way_round=True)
+        network.drop(["far"], network.others("far"), over_bytes=1000)
+
+    client = accept_before(drop_large_outgoing_packets, cluster)
     eventually(lambda: awaited_alarm(cluster), "the node to be given up")
     cluster.pluck("exclude", "--module", 0)
     eventually(lambda: client.heard("saved"), "the trigger to be saved", cluster.allow(5))
