@@ -74,5 +74,15 @@ TEST_F(PassesTest, ThereIsAReuseMarkOnlyFromTheLeadersWordUntilTheLinksHaveUsedI
   EXPECT_EQ(mark(), 0);
 }
 
+TEST_F(PassesTest, NoClaimedTimeIsWrittenAgain) {
+  run_until(20'000);
+  set_back = 19'000;
+  while (time < 24'000) {
+    keep({at(6400, 6464)});
+    run_until(time + 100);
+  }
+  EXPECT_EQ(ring(0).written(), t0 + 6464);
+}
+
 }  // namespace
 }  // namespace pluck
