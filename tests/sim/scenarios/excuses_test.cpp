@@ -140,14 +140,14 @@ TEST_P(Excuses, ASlowClockCostsTwoFramesInARowAtMost) {
 }
 
 /// Only the checker hears of the lead and of the lost memory.
-TEST_P(Excuses, NewRingsBehindAnotherHostCostOneSampleOfAModule) {
+TEST_P(Excuses, NewRingsCostOneSampleOfAModuleOnlyJustAfterAVeryShortReboot) {
   Trial& trial = begin_until_the_fault(small_config({.readouts = 2}));
   trial.gaps.note_skew(1, 500ms);
-  trial.gaps.note_memory_lost(0, 100ms);
-  EXPECT_TRUE(is_excused({link_gap, 10400ms, 10400ms, 11s, 1}));
-  EXPECT_FALSE(is_excused({link_gap, 10400ms, 10400ms, 11s, 2}));
-  EXPECT_FALSE(is_excused({link_gap, 10400ms, 10400ms, 11s, 1, LinkId{1}}));
-  EXPECT_FALSE(is_excused({link_gap, 11600ms, 10400ms, 11s, 1}));
+  trial.gaps.note_memory_lost(0, 10ms);
+  EXPECT_TRUE(is_excused({link_gap, 10080ms, 10400ms, 11s, 1}));
+  EXPECT_FALSE(is_excused({link_gap, 10080ms, 10400ms, 11s, 2}));
+  EXPECT_FALSE(is_excused({link_gap, 10080ms, 10400ms, 11s, 1, LinkId{1}}));
+  EXPECT_FALSE(is_excused({link_gap, 10400ms, 10400ms, 11s, 1}));
 }
 
 TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
