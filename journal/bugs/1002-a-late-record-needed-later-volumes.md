@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** That fix lets a volume close before an earlier one. Readers looked for a page only near the volume that begins before it, and took the newest volume's last page for the last of all.
 
 **Fix.** Where the volume that should have a page is missing, all earlier ones are asked. If the newest volume's last page lists an earlier one as unclosed, the reader goes on from the furthest end.
-A retry still looks only in the two runs that begin last before a page. If those are on tape, it can get `unknown` for a record that was saved two rolls late.
+Retries still have a like bug: [1003](1003-a-retry-misses-a-late-record.md).
 
 **Test.** `test_runs_and_the_archive_go_on_while_a_trigger_waits` now deletes the last volume, and failed before.
 

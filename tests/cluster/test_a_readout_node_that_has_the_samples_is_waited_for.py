@@ -9,6 +9,8 @@ from harness.archives import volumes
 from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
 from harness.client import decision, window
+from harness.freeing import wait_until_freed
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually, now, within
 from test_archivers import SHORT_VOLUMES, archiving, assert_each_has_all, wait_until_archived  # noqa: F401
 
@@ -99,6 +101,39 @@ def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F
 
     shutil.rmtree(volumes(pair[0])[-1])  # Then only its own volume has its record's page.
     assert cluster.objects("get", "--archive", pair[0], "--run", *waiter.trigger) == [record]
+
+
+@open_bug(1003, "a retry does not find a late record in its own volume")
+def test_a_retry_of_a_late_record_needs_no_later_run(archiving):  # noqa: F811
+    cluster, pair = archiving(detector=NARROW)
+    pids, mends = cluster.pids("readout-0"), []
+    client = accept_before(lambda: mends.append(cluster.fail("pause", "readout-0", pids=pids)), cluster)
+    for _ in range(3):
+        cluster.pluck("run", "roll")
+    for run in (2, 3):
+        wait_until_archived(cluster, run)
+    for mend in mends:
+        mend()
+    (waiter,) = client.finish()
+    assert cluster.results(decision("after it", modules=[1])) == ["saved"]
+    cluster.pluck("run", "roll")
+    wait_until_freed(cluster, "after it")
+
+    tape = {
+        volume: cluster.root / f"{folder.name}-{volume.name}"
+        for folder in pair
+        for volume in volumes(folder, 4)
+    }
+    for volume, away in tape.items():
+        volume.rename(away)
+    retry = window(waiter.decision.key, waiter.decision.begin, waiter.decision.end, send=0)
+    again = cluster.client([retry])
+    (answer,) = eventually(lambda: again.heard("saved", "refused", "unknown"), "the retry's answer")
+    for volume, away in tape.items():
+        away.rename(volume)
+    eventually(lambda: cluster.results(retry) == ["saved"], "the retry to be known with all runs")
+    with known_bug():
+        assert answer["event"] == "saved"
 
 
 def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):
