@@ -218,7 +218,10 @@ def test_a_follower_gets_each_record_once_in_the_order_of_saving(running, pluck)
         assert [record.run for record in reader.follow_records(2, pluck.Query(triggers=[1]))] == [2, 3, 4]
     shutil.rmtree(cluster.root / "a/run-000002")
     left = [key for key in order if by_key[key].record.run != 2]
-    assert [record.key for record in reader.follow_records(1)] == [*left, "next0"]
+    given = []
+    with pytest.raises(pluck.PluckError, match="lacks run 2"):
+        given.extend(record.key for record in reader.follow_records(1))
+    assert given == [*left, "next0"]
 
 
 def test_a_follower_gives_all_that_is_left_and_then_names_the_loss(running, pluck):  # noqa: F811
