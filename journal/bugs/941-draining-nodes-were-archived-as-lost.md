@@ -19,7 +19,7 @@ Placement, repair and the counting of good copies rightly go by "retired". So do
 
 **A wrong guess.** This fix was first held back, since the leader's messages for each trigger in the scenario `RealShape` went from 2.43 to 2.56, past its bound of 2.5. Counted by kind, it adds none.
 It changes a message's size, and so what the seed does. Without it, seeds 3 to 7 gave 2.51 to 2.57 too. The leader now spreads out its questions to idle writers of dumps, which were 64 of those messages and are 8.
-Seeds 2 to 7 then give 2.37 to 2.55, and the scenario's own 2.41. So the bound still has little room.
+Seeds 2 to 7 then gave 2.37 to 2.55. With no heartbeat for a storage node that has just been asked, they give 2.37 to 2.48. So the bound still has little room.
 
 **Test.** The first two of `test_a_draining_node_is_not_gone.py`, and `ASilentNodeThatDrainsMayHaveTheBlob`, which catches the rule's mutation.
 

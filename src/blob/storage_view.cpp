@@ -488,8 +488,11 @@ void StorageView::ask(StorageId node) {
 bool StorageView::is_heartbeat_due(StorageId node) const {
   const size_t rounds = std::clamp<size_t>((in_use_.size() + heartbeats_per_round - 1) / heartbeats_per_round,
                                            1, most_rounds_per_heartbeat);
-  return closely_ &&
-         (is_control(node) || is_overlooked(node, missed()) || (rounds_ + node.value) % rounds == 0);
+  // Among many nodes, one that has just been asked for another reason loses its turn.
+  const bool has_turn =
+      (rounds_ + node.value) % rounds == 0 &&
+      (rounds < most_rounds_per_heartbeat || listened() - links_[node.value].asked_at >= round_interval);
+  return closely_ && (is_control(node) || is_overlooked(node, missed()) || has_turn);
 }
 
 void StorageView::tend(StorageId node) {
