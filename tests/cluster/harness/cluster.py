@@ -78,6 +78,8 @@ class Cluster:
         if self.network:
             command = self.network.enter(host) + command
         env = {**os.environ, "PLUCK_CONFIG": str(self.config), "PLUCK_TEST": str(self.root), **(env or {})}
+        if "user" in streams:  # Another user may be unable to write in that of the tests.
+            env.pop("TMPDIR", None)
         streams = {"stdin": subprocess.DEVNULL, "stdout": self._log, "stderr": self._log, **streams}
         # Linux shares busy cores out by session, and `up` gives each node its own. Without one, a node that
         # is started by hand would have to share a single node's time with all the tests and their clients.
