@@ -15,6 +15,21 @@ bool lacks_all(const OpenDump& dump, std::span<const Gap> gaps) {
                               detector.module_bytes(samples_of(dump)) * dump.accepted.modules.size();
 }
 
+/// Whether their end would surely let it in. Admission names the slots only if nothing else is lacking.
+bool is_kept_out_by_open_dumps(const OpenDump& dump, const Refusal& refusal, size_t open,
+                               const ShareBook& book) {
+  if (open >= max_open_dumps) {
+    return refusal.detail.ends_with("dumps are open already");
+  }
+  uint64_t taken = 0;
+  for (const auto& [id, volume] : book.volumes()) {
+    for (const ShareBook::Share& share : volume.shares) {
+      taken += share.plan.room;
+    }
+  }
+  return taken >= detector_of(dump).module_bytes(samples_of(dump)) * dump.accepted.modules.size();
+}
+
 void note_size(LogState& state, VolumeId id, std::span<const ShareContents* const> shares) {
   std::vector<LoggedVolume>& listed = state.volumes.dumps;
   if (const auto volume = std::ranges::find(listed, id, &LoggedVolume::id); volume != listed.end()) {
@@ -72,7 +87,8 @@ std::optional<Refusal> DumpStage::check(const Candidate& candidate, DetectorTime
   }
   std::optional<Refusal> refusal = admission_.check(as_next(candidate), now);
   if (const size_t open = log_.state().dumps.open.size();
-      refusal && refusal->reason == RefusalReason::busy && open > 0 && waiting().dumps == open) {
+      refusal && refusal->reason == RefusalReason::busy && open > 0 && waiting().dumps == open &&
+      is_kept_out_by_open_dumps(as_next(candidate), *refusal, open, book_)) {
     was_crowded_out_ = true;
   }
   return refusal;

@@ -175,6 +175,22 @@ TEST_P(AbsentReadouts, AreWrittenOffOnceTheirDumpsKeepANewOneOut) {
   EXPECT_EQ(answered(trial.submit(dump())).complete, false);
 }
 
+TEST_P(AbsentReadouts, AreNotWrittenOffForADumpThatWouldStillLackRoom) {
+  Trial& trial = begin(with_archive(tight_config(2), 10min));
+  const Attempt& promised = promise_dump(trial);
+  trial.faults.pause(trial.node(Role::readout, 0).id, 1h);
+  await_its_absence(trial);
+  std::optional<RefusalReason> refusal = RefusalReason::too_large;
+  for (Duration length = 30s; refusal == RefusalReason::too_large; length -= 500ms) {
+    Decision long_one = dump();
+    long_one.after = length;
+    refusal = answered(trial.submit(long_one)).refusal;
+  }
+  EXPECT_EQ(refusal, RefusalReason::busy);
+  trial.run_for(3s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
 TEST_P(AbsentReadouts, ThatAreDeadForGoodStopNothingOnSmallDisks) {
   Trial& trial = begin(with_archive(tight_config(3), 10min));
   const Attempt& promised = promise(trial);
