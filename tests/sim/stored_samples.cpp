@@ -5,7 +5,8 @@
 namespace pluck::sim {
 namespace {
 
-bool has_some_of(const DumpPack& pack, const DumpManifest& manifest, const Gap& gap) {
+/// By the pack's own index, since its gaps may be in an earlier manifest than the one that names it.
+bool has_some_of(const DumpPack& pack, const Bytes* bytes, const Gap& gap) {
   // The link may have been included for another dump of the volume.
   if (gap.reason == GapReason::excluded || !pack.stretch.range.overlaps(gap.range) ||
       !pack.stretch.links.contains(gap.link)) {
@@ -15,11 +16,17 @@ bool has_some_of(const DumpPack& pack, const DumpManifest& manifest, const Gap& 
   if (gap.reason == GapReason::link_gap && gap.range.size() == 1) {
     return false;
   }
-  SampleSet samples{{pack.stretch.range & gap.range}};
-  for (const Gap& own : std::ranges::equal_range(manifest.gaps, gap.link, {}, &Gap::link)) {
-    samples.remove(own.range);
-  }
-  return !samples.empty();
+  PLUCK_CHECK(bytes != nullptr);
+  const auto index = decode<PackIndex>(bytes->view().last(pack.pack.index_size)).value();
+  return std::ranges::any_of(index.pieces, [&](const StoredPiece& stored) {
+    SampleSet samples{stored.piece.ranges};
+    for (const Gap& own : stored.contents.gaps) {
+      if (own.link == gap.link) {
+        samples.remove(own.range);
+      }
+    }
+    return stored.piece.links.contains(gap.link) && samples.overlaps(gap.range);
+  });
 }
 
 }  // namespace
@@ -41,8 +48,9 @@ std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId
     }
     const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();
     for (const DumpPack& pack : manifest.packs) {
+      const Bytes* stored = copies_.find(pack.pack.blob);
       const auto gap =
-          std::ranges::find_if(gaps, [&](const Gap& each) { return has_some_of(pack, manifest, each); });
+          std::ranges::find_if(gaps, [&](const Gap& each) { return has_some_of(pack, stored, each); });
       if (gap != gaps.end() && copies_.is_kept(id, given_up) &&
           copies_.is_kept(pack.pack.blob.id, given_up)) {
         return *gap;

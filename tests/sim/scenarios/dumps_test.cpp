@@ -1,6 +1,7 @@
 // Dumps under each fault that they must survive. The random seeds mix those.
 #include "log/dumps.h"
 
+#include "core/limit.h"
 #include "format/dump_messages.h"
 #include "log/reserve.h"
 #include "log/volumes.h"
@@ -184,6 +185,27 @@ TEST_P(Dumps, KeepTheirHitsWithoutRepeatingThem) {
   EXPECT_TRUE(retry.is_open());
   // The ledger compares the record's decision with the accepted one.
   EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
+}
+
+struct DumpsWithSmallManifests : Dumps {
+  static void SetUpTestSuite() {
+    Limit::shrink = [](const Limit& limit) {
+      return limit.name == "entries of a manifest" ? limit.least : limit.usual;
+    };
+  }
+  static void TearDownTestSuite() { Limit::shrink = nullptr; }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DumpsWithSmallManifests, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(DumpsWithSmallManifests, MayListAPacksGapsBeforeThePack) {
+  Trial& trial = begin();
+  const Attempt& attempt = accepted(trial.submit(dump(3s)));
+  for (int outage = 0; outage < 10; ++outage) {
+    trial.faults.crash(trial.node(Role::link, 0), 20ms);
+    trial.run_for(70ms);
+  }
+  EXPECT_THAT(gaps_of(answered(attempt, 60s)), Not(IsEmpty()));
 }
 
 TEST_P(Dumps, ReachAHostThroughABuilder) {
