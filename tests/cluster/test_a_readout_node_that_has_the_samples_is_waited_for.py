@@ -52,6 +52,7 @@ def reasons(cluster, outcomes):
 
 def assert_outlasts(cluster, client, mend, seconds=FAULT_S):
     within(cluster.allow(seconds), lambda: client.process.poll() is not None or awaited_alarm(cluster))
+    within(2 * cluster.detector.buffer_s, lambda: client.process.poll() is not None)
     mend()
     assert not reasons(cluster, client.finish())
 
@@ -189,9 +190,9 @@ def test_a_stuck_bit_in_one_links_timestamps_costs_the_other_link_nothing(runnin
     elsewhere = Board(cluster, lambda first: [packet(2, first), packet(3, first)], readout=1)
     with Board(cluster) as board, elsewhere:
         cluster.wait_until_healthy()
+        dump = cluster.client([window("dump", now(), now() + 12 * SECOND, send=0, dump=True)])
         board.packets = lambda first: [packet(0, first), packet(1, first, stamp=first | 1 << 55)]
         eventually(lambda: "ahead" in str(cluster.alarms_of("readout-0")), "the node to report the offset")
-        dump = cluster.client([window("dump", now(), now() + 9 * SECOND, send=0, dump=True)])
         begins = range(now() + SECOND, now() + 9 * SECOND, 100 * MS)
         assert not reasons(cluster, cluster.submit(*(window(f"{t}", t, t + MS) for t in begins)))
         assert not reasons(cluster, dump.finish())

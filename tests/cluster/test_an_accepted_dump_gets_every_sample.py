@@ -9,7 +9,7 @@ from harness.awaited import awaited_alarm
 from harness.blobs import packs
 from harness.client import window
 from harness.known_bugs import known_bug, open_bug
-from harness.waiting import eventually, sleep_until
+from harness.waiting import eventually, sleep_until, within
 
 LONG_HOLD = {"detector.hold_s": 40}
 
@@ -36,6 +36,7 @@ def test_a_readout_process_may_be_out_across_the_end_of_the_window(running):
     resume = cluster.fail("pause", "readout-1", pids=pids)
     sleep_until(begin + 6 * SECOND)
     eventually(lambda: client.heard("saved") or awaited_alarm(cluster), "the node to be given up")
+    within(2 * cluster.detector.buffer_s, lambda: client.heard("saved"))
     resume()
     assert not gaps_in(cluster, client)
 
