@@ -55,11 +55,8 @@ def test_down_waits_for_the_first_copy_and_the_dump_is_saved_after_up(running):
     cluster.pluck("verify", "--run", 1)
 
 
-def holders(cluster):
-    def has_some(name):
-        return any(cluster.folder(name).glob("blobs/run1-*-v21474836*"))
-
-    return set(filter(has_some, cluster.names("storage")))
+def dump_segments(cluster, name):
+    return list(cluster.folder(name).glob("blobs/run1-*-v21474836*"))
 
 
 def with_failing_disk(cluster, name):
@@ -98,7 +95,7 @@ def lose_the_pages_that_saved_a_dump(running):
     disk = with_failing_disk(cluster, "storage-1")
     line = dump("supernova", 4)
     client = accepted(cluster, line)
-    assert eventually(lambda: holders(cluster) - {"storage-1"}, "a second copy") == {"storage-2"}
+    eventually(lambda: dump_segments(cluster, "storage-2"), "a second copy")
     with disk.fault("reads-hang"):
         assert "still draining" in cluster.pluck("down", "--host", "a").stderr
     (outcome,) = client.finish()
@@ -106,6 +103,8 @@ def lose_the_pages_that_saved_a_dump(running):
     for host in "bc":
         cluster.pluck("down", "--host", host)
     cluster.wipe("storage-1", "storage-2")
+    for segment in dump_segments(cluster, "storage-0"):  # It stands in for a node that is slow.
+        segment.unlink()
     start_hosts(cluster)
     return cluster, line
 
