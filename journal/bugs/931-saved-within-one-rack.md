@@ -17,5 +17,5 @@ Telling the client that a record is in one rack was not built: it could do nothi
 **Tests.** `test_a_record_that_is_saved_in_a_stall_of_other_racks_reads_without_its_own`, the scenario `ADumpIsNotSavedWithinOneRack`, and `racks_test.cpp`. The tests that asserted saving in the last rack now assert two racks,
 and the simulator's checker has lost its excuse.
 
-**Cost.** With storage nodes in only two racks, nothing is saved while one is out. With data hosts in only two, samples then land on the log's disks, and dumps can wait for the rack.
+**Cost.** With storage nodes in only two racks, nothing is saved while one is out. No new leader can open the log then, so reading may wait too, and the simulator no longer demands it. With data hosts in only two, samples then land on the log's disks, and dumps can wait for the rack.
 The room that admission counts leaves out the roomiest rack, where it left out the roomiest host: a third of what is free with three racks, and a tenth with ten. The disks can still be filled.

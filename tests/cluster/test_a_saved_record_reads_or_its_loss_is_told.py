@@ -74,10 +74,15 @@ def lose_the_last_writes_of_two_hosts(configured, hosts, lagging):
 
 
 def test_two_disks_lose_their_last_writes_while_the_third_storage_node_lags(configured):
-    cluster, saved, took = lose_the_last_writes_of_two_hosts(configured, THREE_SERVERS, ["storage-2"])
-    assert saved
-    # If this machine's disk has stalled for that long, all other hosts have lagged, as in the next test.
-    assert not verdict(cluster)["leader"] or took > WAIT_FOR_A_WITNESS_S
+    for _ in range(TRIES):
+        cluster, saved, took = lose_the_last_writes_of_two_hosts(configured, THREE_SERVERS, ["storage-2"])
+        assert saved
+        if not verdict(cluster)["leader"]:
+            return
+        # If this machine's disk has stalled for that long, all other hosts have lagged, as in the next test.
+        assert took > WAIT_FOR_A_WITNESS_S
+        cut_power(cluster)
+    raise AssertionError("no start has noticed the loss")
 
 
 @open_bug(1080, "with only two hosts left, a commit has no third witness")
