@@ -1,7 +1,6 @@
 """`pluck trust` keeps a link's samples under its present offset, and under no other."""
 
 import dataclasses
-import time
 
 from checker.detector import MS, SECOND
 from harness.boards import FRAME, UDP, Board, packet
@@ -24,7 +23,8 @@ def test_a_link_that_returns_with_another_offset_is_not_believed(running, cleanu
     wait_until_link_is(cluster, "behind")
     sending, link.packets = link.packets, lambda first: []
     trust = cluster.spawn("trust", "--link", 0)
-    time.sleep(2)
+    log = cluster.root / "state" / "logs" / "readout-0.log"
+    eventually(lambda: "an operator trusts" in log.read_text() or trust.poll() is not None, "its word")
     link.source, link.packets = Source(3, offset=2 * SECOND), sending
     trust.wait(PATIENCE_S)
     begin = now() + 3 * SECOND

@@ -139,6 +139,19 @@ TEST_P(TwoPasses, AreToldApartThoughAJobOutlastsTheReboot) {
   answered(stalled);
 }
 
+TEST_P(TwoPasses, AreToldApartThoughOnlyAnIncompleteRecordKnowsOfTheFirst) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  trial.faults.withhold(Keep::kind, readout(trial).id, 400ms);
+  trial.faults.crash(trial.node(Role::link, 0), 50ms);
+  trial.run_for(150ms);
+  const Decision first = decision(module(0), 0s, 150ms);
+  ASSERT_EQ(answered(trial.submit(first), 200ms).complete, false);
+  reboot_at(trial, first.t - 50ms);
+  Decision wider = again(first);
+  wider.before = wider.after = 10ms;
+  EXPECT_EQ(answered(trial.submit(wider)).complete, false);
+}
+
 TEST_P(TwoPasses, ADumpOfTheSecondIsNotCompleteThoughNoLeaderSeesItCome) {
   Trial& trial = begin(small_config({.readouts = 1}));
   const Decision first = decision();
