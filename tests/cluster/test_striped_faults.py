@@ -1,5 +1,6 @@
 """Faults under load in the real layout: each data host has rings, a builder and a storage node."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -119,16 +120,19 @@ def test_builders_that_freeze_with_parts_handed_out_cost_no_sample(striped, take
 def test_a_host_with_a_wrong_mtu_is_named_and_works_with_small_packets_until_it_is_mended(
     striped, is_incoming
 ):
-    def is_named():
-        return "large packets are dropped between its host and data1" in str(striped.status())
+    alarm = "large packets are dropped between its host and"
+
+    def saves_and_names_it():
+        """Only some triggers send it a second copy. Either end's alarm may stand for the others."""
+        (outcome,) = striped.submit(decision(f"k{now()}", now() + 500 * MS, 20 * MS, 0, modules=[0, 1]))
+        assert striped.record(outcome)["complete"]
+        return re.search(f"{alarm} data1|(readout|builder|storage)-1: {alarm}", str(striped.status()))
 
     ends = [striped.network.others("data1"), ["data1"]]
     striped.network.drop(*(ends if is_incoming else reversed(ends)), over_bytes=1200)
-    (outcome,) = striped.submit(decision("k", now() + 500 * MS, 20 * MS, 0, modules=[0]))
-    assert striped.record(outcome)["complete"]
-    eventually(is_named, "the alarm")
+    eventually(saves_and_names_it, "the alarm")
     striped.network.heal()
-    eventually(lambda: not is_named(), "large packets")
+    eventually(lambda: alarm not in str(striped.status()), "large packets")
     striped.check()
 
 
