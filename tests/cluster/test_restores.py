@@ -272,6 +272,10 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running, was_away
         cluster.wait_for_two_copies()
     if meant != "the later history":
         assert len(listed(cluster, 1)) == 3 and cluster.verifies(1)
+    if meant == "two backups":
+        # The next run's number needs a page on three nodes, and the third may have missed the last.
+        eventually(lambda: cluster.pluck("run", "start", expect=None).returncode == 0, "a reserved number")
+        cluster.stop_run()
     assert_takes_data(cluster)
 
 
