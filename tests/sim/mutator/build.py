@@ -11,11 +11,14 @@ import shlex
 import shutil
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from mutator.table import SOURCES, Mutation
 
 LIMIT_S = 1800
+# Hundreds of objects may depend on a header.
+COMPILES_AT_ONCE = 3
 
 
 class Build:
@@ -74,7 +77,9 @@ class Build:
         try:
             (scratch / mutation.file).parent.mkdir(parents=True, exist_ok=True)
             (scratch / mutation.file).write_text(mutation.apply())
-            rebuilt = {target: self.compile(target, original, scratch) for target in sorted(targets)}
+            with ThreadPoolExecutor(COMPILES_AT_ONCE) as pool:
+                outputs = pool.map(lambda target: self.compile(target, original, scratch), sorted(targets))
+                rebuilt = dict(zip(sorted(targets), outputs))
             for program in programs:
                 self.link(program, rebuilt, scratch)
             yield scratch
