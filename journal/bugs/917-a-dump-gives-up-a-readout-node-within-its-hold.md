@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_an_accepted_dump_gets_every_sample.py::test_a_readout_process_may_be_out_across_the_end_of_the_window` failed before. `AbsentReadouts.AreWaitedForByADumpWhoseWindowEndsMeanwhile` adds a takeover.
 
-**Cost.** The whole dump cannot be read meanwhile, keeps its room, and keeps every host from going down unforced.
+**Cost.** The whole dump cannot be read meanwhile, and keeps every host from going down unforced.

@@ -43,7 +43,7 @@ void DumpAdmission::review() {
       book_.volumes().empty() ? 0 : DumpCapacity{.config = context_.config, .owed = owed()}.owed_bytes());
 }
 
-/// A node that is given up will most likely write no more.
+/// A node that has long been silent will most likely write no more.
 std::vector<WriterLoad> DumpAdmission::owed() const {
   std::vector<WriterLoad> loads(log_.state().readout.nodes);
   for (const auto& [id, volume] : book_.volumes()) {
@@ -54,7 +54,7 @@ std::vector<WriterLoad> DumpAdmission::owed() const {
       const uint64_t written = std::min(std::max(report.written_bytes, gone) - gone, share.plan.room);
       const double single = static_cast<double>(report.written_bytes - report.copied_bytes) /
                             static_cast<double>(std::max<uint64_t>(report.written_bytes, 1));
-      const uint64_t unwritten = share.is_given_up ? 0 : share.plan.room - written;
+      const uint64_t unwritten = share.is_awaited || share.is_given_up ? 0 : share.plan.room - written;
       WriterLoad& load = loads[share.plan.order.share.readout % loads.size()];
       load.unwritten += unwritten;
       load.uncopied += unwritten + static_cast<uint64_t>(single * static_cast<double>(written));

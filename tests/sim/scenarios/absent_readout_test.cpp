@@ -1,4 +1,6 @@
 // Silence ends a readout node's new promises, and only a write-off ends its old ones (R4).
+#include <gtest/gtest-spi.h>
+
 #include "log/dumps.h"
 #include "log/volumes.h"
 #include "sim/archiving.h"
@@ -189,6 +191,53 @@ TEST_P(AbsentReadouts, AreNotWrittenOffForADumpThatWouldStillLackRoom) {
   EXPECT_EQ(refusal, RefusalReason::busy);
   trial.run_for(3s);
   expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreNotWrittenOffForRoomThatIsSetAsideForADump) {
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  const Attempt& promised = accepted(trial.submit(decision(module(0), 3s)));
+  const Attempt* largest = nullptr;
+  for (Duration length = 120s; length > 0s && (largest == nullptr || largest->refusal); length -= 3s) {
+    Decision later = decision(module(3), 20s + length, length);
+    later.dump = true;
+    largest = &trial.submit(later);
+    trial.await("an answer", [&] { return largest->trigger || largest->refusal; });
+  }
+  trial.faults.isolate(trial.node(Role::storage, 0).id, 1h);
+  cut_off(trial);
+  trial.run_for(10s);
+  EXPECT_EQ(answered(trial.submit(decision(module(3)))).refusal, RefusalReason::busy);
+  expect_complete_once_it_is_back(trial, promised);
+  answered(*largest, 3min);
+}
+
+TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
+  Config config = small_config();
+  config.buffer = 6s;
+  config.hold = 20s;
+  Trial& trial = begin(config);
+  Decision long_one = dump();
+  long_one.after = 8s;
+  const Attempt& promised = accepted(trial.submit(long_one));
+  trial.faults.pause(trial.node(Role::link, 0).id, 5s);
+  trial.run_for(4500ms);
+  trial.faults.pause(trial.node(Role::readout, 0).id, 8s);
+  EXPECT_THAT(gaps_of(answered(promised, 60s)), IsEmpty());
+}
+
+TEST_P(AbsentReadouts, HaveNoHoldForATriggerThatWasTakenJustBeforeTheyReturnToAStall) {
+  Config config = small_config();
+  config.hold = 1s;
+  Trial& trial = begin(config);
+  const Attempt& promised = promise(trial, 800ms);
+  cut_off(trial);
+  const Attempt& second = trial.submit(decision(module(0), 5s, 800ms));
+  trial.run_for(100ms);
+  trial.faults.heal();
+  knock_out_all(Role::builder, 10s);
+  const bool lacks_samples = answered(second, 60s).complete == false;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_samples) << "bug 1007: the hold was full", "bug 1007");
+  EXPECT_THAT(gaps_of(promised), IsEmpty());
 }
 
 TEST_P(AbsentReadouts, ThatAreDeadForGoodStopNothingOnSmallDisks) {
