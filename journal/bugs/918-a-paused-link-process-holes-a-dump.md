@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The dump's writer takes each slice as final once the link has been silent for `link_wait_s`, however long the window and the buffer still last. A listed gap is never filled.
 
 **Fix.** Until its window has ended, a dump gives a silent link the buffer's length to catch up. Waiting for the window's end in every case was not tried: the ring no longer tells why older samples are missing.
-The silent stretch is left out of the dump's claim, so that it takes no hold from the module's other links.
+At first the silent stretch was left out of the dump's claim, which caused [1006](1006-a-paused-links-samples-have-no-claim.md).
 
 **Test.** `test_an_accepted_dump_gets_every_sample.py::test_a_link_process_may_pause_for_less_than_the_buffer` failed before. `Dumps.WaitForALinkProcessThatIsPausedForLessThanTheBuffer` is new.
 
