@@ -31,3 +31,4 @@ Only time that a link has leapt over is left out, since the node would spend a s
 A link takes `hold_s` more of shared memory. By the layout's arithmetic, a host of `full` with `hold_s = 5` goes from 31 to 41 GB, and `demo` from 2.2 to 3.1 GB of samples.
 
 The layout of the hold areas has changed. A source that was built with 2f0afab would not have recognised it, and would silently have stopped saving claimed frames. So the rings' format has a new number too, and such a source is refused.
+Samples that 2f0afab still holds for unsaved triggers must be saved by that release. Until then `pluck up` refuses, and leaves them alone.

@@ -24,14 +24,20 @@ def check_that_up_refuses(cluster):
     assert "readout-0 has left samples" in cluster.pluck("check", expect=1).stdout
 
 
-def test_up_saves_the_held_samples_of_the_earlier_release(running):
-    """Its hold areas are laid out as this version's. The next test has those that are not."""
+def test_up_leaves_the_held_samples_of_the_earlier_release_for_that_to_save(running):
+    """Its hold areas are laid out otherwise."""
     with installed(last_release()):
         cluster, client = with_a_dead_holder(running)
     assert "pluck up" in cluster.pluck("down", "--timeout", 1, expect=1).stderr
     cluster.kill_everything()
+    for command in (["up", "--detach"], ["node", "readout-0"]):
+        assert "has left samples" in cluster.pluck(*command, expect=1).stderr
+    with installed(last_release()):
+        cluster.up()
+        (outcome,) = client.finish()
+        cluster.down()
     cluster.up()
-    assert cluster.record(*client.finish())["complete"]
+    assert cluster.record(outcome)["complete"]
 
 
 def test_up_leaves_held_samples_in_a_file_that_it_would_not_open(running):
