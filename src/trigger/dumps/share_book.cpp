@@ -7,7 +7,7 @@ namespace pluck {
 bool ShareBook::Volume::is_secured() const {
   return !has_rings || std::ranges::all_of(shares, [](const Share& share) {
     // An abandoned share's report is not its own node's, which may still come back.
-    return share.is_abandoned ? share.has_written || share.is_excluded : share.report.is_secured;
+    return share.is_abandoned ? share.is_excluded : share.report.is_secured;
   });
 }
 

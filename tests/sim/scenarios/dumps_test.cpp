@@ -208,6 +208,20 @@ TEST_P(DumpsWithSmallManifests, MayListAPacksGapsBeforeThePack) {
   EXPECT_THAT(gaps_of(answered(attempt, 60s)), Not(IsEmpty()));
 }
 
+TEST_P(Dumps, AreNotAcceptedByTheNextLeaderWhileAHostLacksTheOrder) {
+  Trial& trial = begin();
+  trial.faults.pause(trial.node(Role::readout, 0).id, 1h);
+  hold_up_the_drain(trial);
+  const Attempt& attempt = trial.submit(dump(1s));
+  trial.await("the first copy", [&] {
+    const std::vector<OpenDump>& open = trial.ledger.state().dumps.open;
+    return !open.empty() && open.front().written_at;
+  });
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(3 * trial.config.buffer);
+  EXPECT_FALSE(attempt.trigger);
+}
+
 TEST_P(Dumps, ReachAHostThroughABuilder) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
