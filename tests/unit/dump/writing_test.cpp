@@ -259,6 +259,16 @@ TEST_P(DumpHold, IsNotTakenByTriggers) {
   }
 }
 
+TEST_P(DumpHold, IsWholeAfterTriggersHaveFilledTheirsInTheSameOutage) {
+  rig.kept = {whole_frames({rig.sample_in(1s), rig.sample_in(20'900ms)})};
+  rig.order(21s, 40s);
+  rig.loop.run_for(1s);
+  go_out();
+  come_back_after(50s);
+  expect_complete(rig);
+  expect_kept();
+}
+
 TEST_P(DumpHold, TakesNothingFromTriggersInAnyOutage) {
   rig.order(0s, 50s);
   rig.kept = {whole_frames({rig.sample_in(30s), rig.sample_in(49'900ms)})};
