@@ -283,5 +283,15 @@ TEST_P(Scenario, AStallMakesNewTriggersBusyUntilItEnds) {
   EXPECT_EQ(answered(trial.submit(decision())).complete, true);
 }
 
+TEST_P(Scenario, TheHeadIsGivenOnlyOnceEtcdHasConfirmedTheLeader) {
+  Trial& trial = begin();
+  trial.faults.stop_etcd(300ms);
+  const auto is_given = std::make_shared<bool>();
+  trial.console.ask_head([is_given](const Head& /*head*/) { *is_given = true; });
+  trial.run_for(200ms);
+  EXPECT_FALSE(*is_given);
+  trial.await("the head", [&] { return *is_given; });
+}
+
 }  // namespace
 }  // namespace pluck::sim
