@@ -222,6 +222,15 @@ TEST_P(Dumps, AreNotAcceptedByTheNextLeaderWhileAHostLacksTheOrder) {
   EXPECT_FALSE(attempt.trigger);
 }
 
+TEST_P(Dumps, KeepTheirHitsInAPageThatANewLeaderNeedsForNothingElse) {
+  Trial& trial = begin();
+  const Hit hit{LinkId{0}, trial.loop.clock(), 1'000'000};
+  const Attempt& attempt = draining(trial, dump(1s, ActiveModules{std::vector(500, hit)}));
+  trial.run_for(very_long);
+  lose_trigger_nodes_and_etcd();
+  EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
+}
+
 TEST_P(Dumps, ReachAHostThroughABuilder) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
