@@ -62,3 +62,5 @@ A new leader thus needs no word from a node before it logs a record, and that wa
 - The log may put a module's last record up to 0.1 s too late. Rings that are made again within that time, with a takeover, would mark good records.
 
 The first two need a clock that goes back in a reboot, and two further faults at that moment.
+
+A tester then showed a simpler way, which needs only a takeover during the reboot: [1060](bugs/1060-a-new-leader-calls-a-second-pass-complete.md). It had been seen on paper, and wrongly taken for harmless since no two complete records differ.

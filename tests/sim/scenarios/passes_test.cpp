@@ -1,5 +1,7 @@
 // A clock comes by the same times twice, while somebody who should notice cannot (R2). In every trial the
 // RecordChecker requires that complete records have one pass, and agree.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -101,6 +103,21 @@ TEST_P(TwoPasses, ATriggerThatWaitsThroughARebootAndATakeoverIsNotCompleteWithTh
   trial.await("an interim record", [&] { return !trial.ledger.find(*waiting.trigger)->interim.empty(); });
   trial.faults.crash(trial.leader(), 5s);
   EXPECT_EQ(gaps_of(waiting).size(), 1);
+}
+
+/// It is expected to fail.
+TEST_P(TwoPasses, ANewLeaderKnowsWhatTheOldRingsHadPassed) {
+  Trial& trial = begin(small_config({.readouts = 3}));
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.crash(builder, 2s);
+  }
+  const Decision first = decision();
+  const Attempt& waiting = accepted(trial.submit(first));
+  trial.faults.crash(trial.leader(), 5s);
+  reboot_at(trial, first.t - 500ms);
+  answered(waiting);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting.complete, false) << "bug 1060: it has the second pass",
+                          "bug 1060");
 }
 
 TEST_P(TwoPasses, AnInterimRecordOfTheSecondIsNotCompletedByTheNextLeader) {
