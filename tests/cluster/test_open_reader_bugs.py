@@ -1,11 +1,14 @@
 """What a folder of volumes tells its readers."""
 
+import resource
 import shutil
 
 from harness.archives import archive, flip, folders, manifest, volumes
 from harness.histories import SMALL, save, take_run
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+from test_using_dumps import PATIENT, hold_up_a_dump
 
 
 def test_a_damaged_loose_volume_costs_no_other_run(running):
@@ -33,3 +36,27 @@ def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa
     wait_until_archived(cluster)
     last = manifest(max(pair[0].glob("*/volume-*[0-9a-f]")))
     assert "min_charge" not in last["configuration"]
+
+
+@open_bug(1109, "a late dump's manifest has the next run's configuration")
+def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiving):  # noqa: F811
+    cluster, pair = archiving(**PATIENT)
+    cluster.reconfigure(settings={**ARCHIVE, "selection.min_charge": 40})
+    cluster.pluck("apply")
+    hold_up_a_dump(cluster)()
+    wait_until_archived(cluster)
+    (volume,) = pair[0].glob("run-000001/dump-*[0-9a-f]")
+    with known_bug():
+        assert "min_charge" not in manifest(volume)["configuration"]
+
+
+@open_bug(1110, "an export of all runs keeps a file open for each")
+def test_an_export_takes_more_runs_than_it_may_open_files(running):
+    cluster, most = running(**SMALL), 48
+    for _ in range(most):
+        cluster.pluck("run", "roll")
+    cluster.stop_run()
+    limited = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))}
+    cluster.pluck("export", "--run", 1, "one", **limited)
+    with known_bug():
+        cluster.pluck("export", "--all-runs", "all", **limited)

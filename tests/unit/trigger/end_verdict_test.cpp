@@ -38,6 +38,12 @@ TEST_F(DamagedOnThreeNodes, IsADoubtIfOneHas) {
   EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
 }
 
+TEST_F(DamagedOnThreeNodes, IsNotSurelyWholeIfOneHas) {
+  EXPECT_TRUE(is_surely_whole(newest, surveys));
+  first_bookmark().acknowledged = damaged;
+  EXPECT_FALSE(is_surely_whole(newest, surveys));
+}
+
 TEST_F(DamagedOnThreeNodes, IsADoubtIfOneCannotTell) {
   first_bookmark().is_exact = false;
   EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
