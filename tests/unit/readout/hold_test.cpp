@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "readout/hold_area.h"
 #include "unit/readout/readout_rig.h"
 
 namespace pluck {
@@ -23,6 +24,21 @@ Config one_module(uint32_t links) {
 
 /// A hold area has 11 frames.
 class HoldTest : public testing::Test, public ReadoutRig {};
+
+TEST(HoldArea, ChargesDumpsWithNoMoreThanTheirRoom) {
+  HeapRings rings;
+  const HoldLayout layout(rings.config, rings.layout);
+  std::vector<std::byte> memory(layout.size);
+  HoldArea area(rings.layout, layout, memory, 0);
+  area.charge_to_dumps({{at(0, 8 * 64)}});
+  for (int64_t frame = 0; frame < 16; ++frame) {
+    const SampleRange samples = at(frame * 64, (frame + 1) * 64);
+    rings.write(0, samples);
+    ASSERT_TRUE(area.rescue(frame_of(samples.begin), rings.ring(0)));
+  }
+  EXPECT_EQ(area.charge_to_dumps({{at(0, 16 * 64)}}), SampleSet{{at(11 * 64, 16 * 64)}});
+  EXPECT_EQ(area.frames(), 11);
+}
 
 TEST_F(HoldTest, StartsAfreshFromDamagedBookkeeping) {
   const HoldLayout holds(config, layout);
