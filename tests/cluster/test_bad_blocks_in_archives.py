@@ -2,12 +2,25 @@
 
 import pytest
 
-from harness.archives import ENTRY, archive, faults, finished_volumes, flip, folders, manifest, records_in
+from harness.archives import (
+    ENTRY,
+    archive,
+    blobs_in,
+    faults,
+    finished_volumes,
+    flip,
+    folders,
+    manifest,
+    records_in,
+)
 from harness.cluster import json_lines
 from harness.exports import comparable, exported
 from harness.histories import SMALL, save
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+
+# So much of a file's list of blobs is read together.
+ENTRIES_AT_ONCE = 128
 
 
 def archive_by_themselves(cluster, folder, records):
@@ -70,12 +83,16 @@ def entry_of_last_page(volume):
 
 def test_a_bad_block_in_the_list_of_pages_hides_only_its_own(running):
     cluster = running(**SMALL)
-    save(cluster, "key", 150)  # Each takes two pages, and the list is read 128 entries at a time.
+    save(cluster, "a long key", ENTRIES_AT_ONCE + 100)
     cluster.stop_run()
     archive(cluster, pair := folders(cluster))
     file, entry, _ = entry_of_last_page(*finished_volumes(pair[0]))
     errors = faults(unreadable=file, bad_byte=entry)
-    assert len(cluster.objects("list", "--archive", pair[0], env=errors, expect=None)) >= 75
+    pages = [data for _, (page, data) in sorted(blobs_in(pair[0]).items()) if page]
+    before_bad_block = len(pages) - 1 - (file.stat().st_size - entry // 4096 * 4096) // ENTRY.size
+    readable = pages[: before_bad_block // ENTRIES_AT_ONCE * ENTRIES_AT_ONCE]
+    saved = sum(b"a long key" in page for page in readable) // 2  # One page accepts it, and one saves it.
+    assert len(cluster.objects("list", "--archive", pair[0], env=errors, expect=None)) >= saved > 0
 
 
 @pytest.mark.parametrize("damaged", ["last page", "manifest"])
