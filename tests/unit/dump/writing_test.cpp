@@ -191,14 +191,16 @@ struct DumpHold : testing::TestWithParam<bool> {
     config.hold = 20s;  // Longer than the packs that a writer keeps in hand.
     return config;
   }
-  void go_out() { each_victim(&SimWorld::pause); }
+  void go_out() {
+    each_victim([](SimWorld& world) { world.pause(); });
+  }
   void come_back_after(Duration outage = 22'500ms) {
     rig.loop.run_for(outage);
-    each_victim(&SimWorld::resume);
+    each_victim([](SimWorld& world) { world.resume(); });
   }
-  void each_victim(void (SimWorld::*act)()) {
+  void each_victim(void (*act)(SimWorld&)) {
     for (uint32_t node = 0; node < (GetParam() ? 1 : rig.size()); ++node) {
-      std::invoke(act, GetParam() ? rig.readout() : rig.world(node));
+      act(GetParam() ? rig.readout() : rig.world(node));
     }
   }
   void expect_kept() {
