@@ -11,6 +11,6 @@ The same follows if `cluster.dir` and storage folders beside it are each moved, 
 **Fix.** The rule of 390 asked how a folder had gone, and knew one way. The new one does not ask. A node's folder and the place of its bookmark are witnesses for each other, so its disk counts as out while neither is the one that it first saw.
 No descriptor is held any more. The bookmark itself is replaced at each write, so `in-force`, which lies beside it, stands for it.
 
-**What stays.** A move to another filesystem deletes what was saved after its copy was taken. No file is left that could tell. That is open as [932](932-a-move-loses-records-unseen.md).
+**What stays.** A move to another filesystem deletes what was saved after its copy was taken. The next start tells of that since [932](932-a-move-loses-records-unseen.md).
 
 **Test.** `test_copied_folders.py::test_nothing_is_saved_at_the_path_that_the_folders_have_left`, and `move_guard_test.cpp`.

@@ -9,6 +9,7 @@
 
 #include "core/files.h"
 #include "format/envelope.h"
+#include "storage/farewell.h"
 #include "storage/page_note_file.h"
 
 namespace pluck {
@@ -32,25 +33,50 @@ std::optional<Value> read_envelope(const std::filesystem::path& path) {
 
 class BookmarkFile final : public BookmarkStore {
  public:
-  BookmarkFile(SocketWorld& world, std::filesystem::path path)
-      : world_(world), path_(std::move(path)), note_(page_note_beside(path_)) {}
+  BookmarkFile(SocketWorld& world, std::filesystem::path path, std::string node)
+      : world_(world), node_(std::move(node)), path_(std::move(path)), note_(page_note_beside(path_)) {}
 
-  std::optional<Bookmark> load() override { return read_bookmark(path_); }
+  std::optional<Bookmark> load() override {
+    std::optional<Bookmark> bookmark = read_bookmark(path_);
+    if (bookmark) {
+      era_ = bookmark->position().era;
+      noted_ = bookmark->acknowledged =
+          std::max(bookmark->acknowledged, Farewell(node_, *era_).read().value_or(LogPlace{}));
+    }
+    return bookmark;
+  }
 
   void store(const Bookmark& bookmark, std::function<void(Result<>)> done) override {
+    era_ = bookmark.position().era;
     boost::asio::post(writer_, [this, bytes = in_envelope(bookmark), done = std::move(done)] {
       world_.post([done, result = replace_file(path_, bytes.text())] { done(result); });
     });
   }
 
   void note_page(LogPlace page, std::function<void(Result<>)> done) override {
+    noted_ = page;
     boost::asio::post(note_writer_, [this, bytes = in_envelope(page), done = std::move(done)] {
       world_.post([done, result = note_.write(bytes.view())] { done(result); });
     });
   }
 
+  void leave_farewell() override {
+    if (era_ && std::exchange(in_farewell_, noted_) != noted_) {
+      boost::asio::post(writer_, [farewell = Farewell(node_, *era_), page = noted_] {
+        if (const Result<> written = farewell.write(page); !written) {
+          spdlog::error("a copy of the folder cannot tell that the log has reached page {}: {}", page.page,
+                        written.error().message);
+        }
+      });
+    }
+  }
+
  private:
   SocketWorld& world_;
+  std::string node_;
+  std::optional<EraId> era_;
+  LogPlace noted_;
+  LogPlace in_farewell_;
   std::filesystem::path path_;
   PageNoteFile note_;
   boost::asio::thread_pool writer_{1};
@@ -69,7 +95,7 @@ std::optional<Bookmark> read_bookmark(const std::filesystem::path& path) {
 
 std::unique_ptr<BookmarkStore> open_bookmark_file(SocketWorld& world, const Config& config,
                                                   const Node& node) {
-  return std::make_unique<BookmarkFile>(world, bookmark_path(config, node));
+  return std::make_unique<BookmarkFile>(world, bookmark_path(config, node), node.name);
 }
 
 }  // namespace pluck

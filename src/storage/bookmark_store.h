@@ -21,6 +21,8 @@ class BookmarkStore {
   virtual void store(const Bookmark& bookmark, std::function<void(Result<>)> done) = 0;
   /// Success means that the disk has this note or, if it has no room for one, none. One call at a time.
   virtual void note_page(LogPlace page, std::function<void(Result<>)> done) = 0;
+  /// Call it for as long as the bookmark is gone together with the folder. See farewell.h.
+  virtual void leave_farewell() {}
 };
 
 inline std::optional<Bookmark> with_page_note(std::optional<Bookmark> bookmark,

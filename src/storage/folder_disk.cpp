@@ -17,10 +17,11 @@ constexpr Duration mount_review_interval = 1s;
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(SocketWorld& world, const Config& config, const Node& node)
+  FolderDisk(SocketWorld& world, const Config& config, const Node& node, std::function<void()> on_moved)
       : world_(world),
         config_(config),
         node_(node),
+        on_moved_(std::move(on_moved)),
         guard_(config, node),
         move_guard_(blob_folder(node), copies_dir(config.dir)),
         folder_(blob_folder(node)) {}
@@ -81,7 +82,11 @@ class FolderDisk final : public Disk {
   }
 
   Result<> check_place() {
-    return guard_.check().and_then([this] { return move_guard_.check(); });
+    const Result<> unmoved = move_guard_.check();
+    if (!unmoved) {
+      world_.post(on_moved_);
+    }
+    return guard_.check().and_then([&] { return unmoved; });
   }
 
   /// The second check catches a disk that was unmounted or moved between the first and the work.
@@ -109,6 +114,7 @@ class FolderDisk final : public Disk {
   SocketWorld& world_;
   const Config& config_;
   const Node& node_;
+  std::function<void()> on_moved_;
   MountGuard guard_;
   MoveGuard move_guard_;
   Folder folder_;
@@ -123,8 +129,9 @@ class FolderDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_folder_disk(SocketWorld& world, const Config& config, const Node& node) {
-  return std::make_unique<FolderDisk>(world, config, node);
+std::unique_ptr<Disk> open_folder_disk(SocketWorld& world, const Config& config, const Node& node,
+                                       std::function<void()> on_moved) {
+  return std::make_unique<FolderDisk>(world, config, node, std::move(on_moved));
 }
 
 }  // namespace pluck

@@ -17,8 +17,9 @@ Result<> run_storage(const Config& config, const Node& self) {
   }
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
-  const std::unique_ptr<Disk> disk = open_folder_disk(**world, config, self);
   const std::unique_ptr<BookmarkStore> bookmarks = open_bookmark_file(**world, config, self);
+  const std::unique_ptr<Disk> disk =
+      open_folder_disk(**world, config, self, [&] { bookmarks->leave_farewell(); });
   const std::unique_ptr<Machine> node = make_storage_node(**world, *disk, *bookmarks, config, self);
   run_with_note(**world, config, self, *node);
   return {};
