@@ -16,6 +16,9 @@ namespace {
 constexpr size_t max_waiting_replies = 65536;
 /// Links that are well report sooner. For those that are not, a client's time limit may be too short.
 constexpr Duration longest_roll = 1s;
+/// For a storage node that has just come back to be dialled, and to take pages.
+constexpr Duration longest_wait_for_a_number = 2s;
+constexpr Duration reserving_page_interval = 250ms;
 
 std::shared_ptr<const RunSettings> next_settings(const Config& config,
                                                  const ConfigurationLog& configuration) {
@@ -72,12 +75,11 @@ void RunControl::skip_lost_tail(const PageHeader& last) {
                next_run(state));
 }
 
-Result<> RunControl::check_reserved(RunNumber run) {
+Result<> RunControl::check_reserved(RunNumber run) const {
   const LogState& state = log_.state();
   if (run <= state.reserved_through || state.storage_nodes < state.retired.size() + 3) {
     return {};
   }
-  log_.change_state();  // The next page may reach three nodes.
   return failure(
       "run {} needs the log on a third storage node first. Bring back or retire the one that is out, and try "
       "again",
@@ -132,6 +134,36 @@ void RunControl::on_command(Peer peer, const Command& command) {
     releases_.push_back({peer, command, std::make_unique<ReturnCheck>(context_, release->last_look)});
     return;
   }
+  // Commands take effect in their order, so that no run starts behind a stop.
+  if (const std::optional<Start> earlier = std::exchange(start_, std::nullopt)) {
+    take_up(earlier->peer, earlier->command);
+  }
+  if (std::holds_alternative<StartRun>(command.action) || std::holds_alternative<RollRun>(command.action)) {
+    start_ = {peer, command, context_.world.now() + longest_wait_for_a_number};
+    decide_start();
+  } else {
+    take_up(peer, command);
+  }
+}
+
+/// The pages so far may have missed a node that is sound now, and an idle log writes no other.
+void RunControl::decide_start() {
+  if (!start_) {
+    return;
+  }
+  const Instant now = context_.world.now();
+  if (check_reserved(next_run(log_.state())) || now >= start_->refuse_at) {
+    const Start due = *std::exchange(start_, std::nullopt);
+    take_up(due.peer, due.command);
+  } else if (now >= next_reserving_page_ &&
+             std::ranges::count_if(context_.blobs.rooms(), &PackRoom::answers) >=
+                 std::ssize(log_.state().retired) + 3) {
+    next_reserving_page_ = now + reserving_page_interval;
+    log_.change_state();
+  }
+}
+
+void RunControl::take_up(Peer peer, const Command& command) {
   const Result<> result = carry_out_once(command);
   const auto* set = std::get_if<SetPhase>(&command.action);
   if (result && set != nullptr && set->phase == RunPhase::stopped) {
@@ -220,6 +252,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   for (; !untold_.empty() && log_.has_reached(untold_.front().first); untold_.pop_front()) {
     context_.tell(std::move(untold_.front().second));
   }
+  decide_start();
   std::erase_if(releases_, std::bind_front(&RunControl::decide, this));
   std::erase_if(rolls_, [&](const Roll& roll) {
     const bool done = dead_time_.is_final(roll.ended) || context_.world.now() >= roll.answer_by;

@@ -84,7 +84,16 @@ class RunControl {
     std::unique_ptr<ReturnCheck> check;
   };
 
+  /// A start or a roll that waits for a page on three nodes to reserve its run's number (T10).
+  struct Start {
+    Peer peer;
+    Command command;
+    Instant refuse_at;
+  };
+
   bool decide(const Release& release);
+  void decide_start();
+  void take_up(Peer peer, const Command& command);
   /// A command that is sent again gets the answer that it would have had, and changes nothing.
   Result<> carry_out_once(const Command& command);
   // `repeated` is for commands that have no id.
@@ -99,7 +108,7 @@ class RunControl {
   static Result<> carry_out(const Depart& depart, bool repeated);
 
   void skip_lost_tail(const PageHeader& last);
-  Result<> check_reserved(RunNumber run);
+  Result<> check_reserved(RunNumber run) const;
   Result<> start(RunNumber run, DetectorTime at, const std::string& comment);
   void begin_stopping(DetectorTime at);
   void stop(DetectorTime at);
@@ -126,6 +135,8 @@ class RunControl {
   std::vector<Stop> stops_;
   std::vector<Roll> rolls_;
   std::vector<Release> releases_;
+  std::optional<Start> start_;
+  Instant next_reserving_page_{};
 };
 
 }  // namespace pluck

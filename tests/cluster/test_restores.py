@@ -273,13 +273,7 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running, was_away
     if meant != "the later history":
         assert len(listed(cluster, 1)) == 3 and cluster.verifies(1)
     if meant == "two backups":
-        # Open bug 1108: the next run's number needs a page on three nodes, which the third may have missed.
-        def starts():
-            done = cluster.pluck("run", "start", expect=None)
-            assert done.returncode == 0 or "on a third storage node" in done.stderr
-            return done.returncode == 0
-
-        eventually(starts, "a reserved number")
+        cluster.start_run()
         cluster.stop_run()
     assert_takes_data(cluster)
 

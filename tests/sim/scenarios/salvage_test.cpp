@@ -203,6 +203,19 @@ TEST_P(TwoDisks, NoRunNumberIsUsedThatTheThirdNodeHasNotReserved) {
   salvager->salvage();
 }
 
+TEST_P(TwoDisks, TheFirstStartAfterTheThirdNodeIsBackGetsItsNumber) {
+  const RunNumber last{1 + reserved_runs};
+  trial->faults.crash(trial->node(Role::storage, third.value), 1h);
+  for (RunNumber run{2}; run <= last; ++run) {
+    trial->command(RollRun{run});
+  }
+  carry_out(SetPhase{last, RunPhase::stopped});
+  trial->run_for(2s);
+  trial->faults.heal();
+  carry_out(StartRun{last + 1});
+  EXPECT_EQ(trial->ledger.state().run, last + 1);
+}
+
 class TwoDisksAndAnArchive : public TwoDisks {
   Config configure() const override { return with_archive(small_config(), 1s); }
 };
