@@ -1,6 +1,6 @@
 # Restarts use up the inodes that a full disk keeps back
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, as a lead. The model that took it up repeated it.
 
@@ -10,7 +10,9 @@ With only one such disk, 20 restarts passed.
 **Cause.** A node appends to no segment that an earlier process wrote, so each start begins a new one for pages, and the log is never deleted. The ballast has 32
 inodes to lend. One folder also had five stamps by then.
 
-**Fix.** Not tried. Any reserve runs out. Going on in an earlier process's segment would end that, but recovery and the scrub rely on such a segment never growing.
+**Fix.** While a disk has under 32 free inodes, the `PageSweeper` writes the pages of finished segments of up to 16 MiB into the open one, and then deletes those, as it does for segments whose pages are mostly freed. Older stamps then go as soon as the new one is synced.
+A segment that is damaged, or has no footer, is left alone. To go on in an earlier process's segment was not tried, since recovery and the scrub rely on such a segment never growing.
 
-**Test.** `test_restarts_use_up_no_inodes.py` shows ten starts, and the recovery once inodes are freed.
-`test_commands_are_logged_after_every_start_on_disks_without_inodes` in `test_room_can_be_won_back.py` is expected to fail.
+**Cost.** On such a disk each start writes up to 16 MiB again, and the first one all small segments. A program that takes each inode as it comes free can still use up the reserve.
+
+**Test.** `test_restarts_use_up_no_inodes.py`, `test_commands_are_logged_after_every_start_on_disks_without_inodes`, and `FreedPagesTest.RestartsUseUpNoInodesAndLoseNoPage`.

@@ -8,16 +8,25 @@ constexpr Duration pause_within_sweep = 5ms;
 /// They share their syncs with the pages that commits wait for.
 constexpr size_t pages_moved_at_once = 4;
 constexpr uint64_t always_moved_bytes = 128U << 10;
-
-/// Whether all that it holds is known, and some of that is freed. Only a footer shows that a copy has ended.
-bool is_swept(const Segment& segment) {
-  return segment.freed_pages > 0 && !segment.suspect && !segment.unreadable &&
-         (segment.ends_in_footer || !segment.is_copied_in);
-}
+/// So a start writes at most about this much again.
+constexpr uint64_t most_merged_bytes = 16U << 20;
 
 }  // namespace
 
-Instant PageSweeper::step(absl::FunctionRef<bool(uint64_t)> has_room) {
+/// One that ends in a damaged page has no footer, and stays as evidence of that page.
+bool PageSweeper::is_merged(const Segment& segment) const {
+  return is_short_of_inodes_ && !segment.name.run && segment.ends_in_footer && !segment.damaged &&
+         segment.size <= most_merged_bytes;
+}
+
+/// Whether all that it holds is known, and it is to go. Only a footer shows that a copy has ended.
+bool PageSweeper::is_swept(const Segment& segment) const {
+  return (segment.freed_pages > 0 || is_merged(segment)) && !segment.suspect && !segment.unreadable &&
+         (segment.ends_in_footer || !segment.is_copied_in);
+}
+
+Instant PageSweeper::step(bool is_short_of_inodes, absl::FunctionRef<bool(uint64_t)> has_room) {
+  is_short_of_inodes_ = is_short_of_inodes;
   const StorageOrders& orders = orders_.current();
   if (!orders_.is_confirmed() || orders_.stamped().page < orders.first_page) {
     return never;
@@ -26,7 +35,7 @@ Instant PageSweeper::step(absl::FunctionRef<bool(uint64_t)> has_room) {
     return next_sweep_;
   }
   const bool is_done = inventory_.free_pages({orders.as_of.epoch, orders.first_page});
-  if (orders.first_page == PageNumber{}) {
+  if (orders.first_page == PageNumber{} && !is_short_of_inodes) {
     return never;
   }
   if (is_done && moving_ == 0) {
@@ -64,7 +73,7 @@ void PageSweeper::choose_pages_to_move(absl::FunctionRef<bool(uint64_t)> has_roo
       return false;
     }
     const uint64_t kept = segment.size * segment.copies / (segment.copies + segment.freed_pages);
-    return kept <= std::max(segment.size / 2, always_moved_bytes) && has_room(kept);
+    return (is_merged(segment) || kept <= std::max(segment.size / 2, always_moved_bytes)) && has_room(kept);
   });
   if (sparse != inventory_.segments().end()) {
     inventory_.for_each_in(sparse->first, [this](const BlobId& page) { to_move_.push_back(page); });

@@ -11,6 +11,9 @@ namespace pluck {
 /// whose pages were freed from one that has lost them. A segment goes once it holds no other page. If at
 /// least half of its pages are freed, or the rest are few, those are written to another, so that they pin
 /// little room.
+///
+/// Each process begins a segment of its own. So while inodes are short, all small segments are emptied in the
+/// same way, and restarts use up none.
 class PageSweeper {
  public:
   PageSweeper(World& world, Inventory& inventory, const OrdersKeeper& orders, CopyReader& reader,
@@ -23,9 +26,11 @@ class PageSweeper {
         on_emptied_(std::move(on_emptied)) {}
 
   /// `has_room` says whether so many bytes of pages may be written that nobody waits for.
-  Instant step(absl::FunctionRef<bool(uint64_t)> has_room);
+  Instant step(bool is_short_of_inodes, absl::FunctionRef<bool(uint64_t)> has_room);
 
  private:
+  bool is_swept(const Segment& segment) const;
+  bool is_merged(const Segment& segment) const;
   void forget_empty_segments();
   void choose_pages_to_move(absl::FunctionRef<bool(uint64_t)> has_room);
   void move(const BlobId& page);
@@ -36,6 +41,7 @@ class PageSweeper {
   CopyReader& reader_;
   SegmentWriter& writer_;
   std::function<void()> on_emptied_;
+  bool is_short_of_inodes_ = false;
   Instant next_sweep_{};
   std::deque<BlobId> to_move_;
   size_t moving_ = 0;

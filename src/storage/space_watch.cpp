@@ -4,7 +4,6 @@ namespace pluck {
 namespace {
 
 constexpr Duration measure_interval = 250ms;
-constexpr Duration longest_allocation = 500ms;
 constexpr uint64_t largest_reserve_bytes = 512U << 20;
 /// For the segments that are open at once, whatever their size.
 constexpr uint64_t reserved_inodes = 16;
@@ -70,6 +69,12 @@ bool SpaceWatch::has_room_to_restore(uint64_t size) const {
          less(room().own, to_keep_ ? std::max(to_keep_->wanted, to_keep_->promised) : space_.kept_bytes);
 }
 
+/// Once something else has filled the filesystem, what was kept counts as spare.
+bool SpaceWatch::has_room_to_drain(uint64_t size) const {
+  const uint64_t allocated = less(space_.kept_bytes + space_.spare_bytes, unmeasured_bytes());
+  return size < std::max(room().own, std::min(allocated, to_keep_.value_or(RoomToKeep{}).wanted));
+}
+
 /// The log has as many spare bytes as the packs.
 bool SpaceWatch::has_room_for_last_copy(uint64_t size) const {
   const uint64_t for_log =
@@ -122,7 +127,7 @@ std::optional<std::string> SpaceWatch::shortage() const {
     return fmt::format("the disk is {}: {}", state,
                        way_to_make_room(is_quota ? quota_budget() : filesystem_budget(), is_quota));
   }
-  if (space_.free_inodes < 2 * reserved_inodes) {
+  if (is_short_of_inodes()) {
     return fmt::format("the disk is {}, with {} free inodes: delete other files{}", state, space_.free_inodes,
                        has_archive_ ? fmt::format("; {}", archive_advice) : ", or export and release a run");
   }
@@ -131,9 +136,6 @@ std::optional<std::string> SpaceWatch::shortage() const {
 
 bool SpaceWatch::keep(RoomToKeep room) {
   const bool is_more = room.wanted > to_keep_.value_or(RoomToKeep{}).wanted;
-  if (is_more) {
-    asked_at_ = world_.now();
-  }
   if (!to_keep_ || to_keep_->wanted != room.wanted) {
     next_measure_ = {};
   }
@@ -142,8 +144,8 @@ bool SpaceWatch::keep(RoomToKeep room) {
   return is_more;
 }
 
-uint64_t SpaceWatch::allocated_for() const {
-  return to_keep_ && world_.now() >= asked_at_ + longest_allocation ? to_keep_->wanted : measured_for_;
+bool SpaceWatch::is_short_of_inodes() const {
+  return space_.free_inodes < 2 * reserved_inodes;
 }
 
 uint64_t SpaceWatch::choose_kept_bytes() const {

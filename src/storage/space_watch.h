@@ -32,11 +32,14 @@ class SpaceWatch {
   bool has_room_for_pack(uint64_t size) const;
   /// Repair gets only what the leader has not asked for, and none of the reserve.
   bool has_room_to_restore(uint64_t size) const;
+  /// The second copies of an open dump get what the leader has asked for too.
+  bool has_room_to_drain(uint64_t size) const;
   /// Pages that are down to one copy get a small part of the log's reserve as well.
   bool has_room_for_last_copy(uint64_t size) const;
   void note_restored_page(uint64_t size);
   /// What is short, once less than one more reserve is left.
   std::optional<std::string> shortage() const;
+  bool is_short_of_inodes() const;
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
 
   uint64_t capacity() const {
@@ -45,9 +48,8 @@ class SpaceWatch {
 
   /// Returns whether more is wanted than before.
   bool keep(RoomToKeep room);
-  /// As in StorageState. The node has allocated what it could of that, or has been at it for a while: a full
-  /// filesystem says no at once, and the samples of a trigger that waits may be overwritten.
-  uint64_t allocated_for() const;
+  /// As in StorageState. The node has allocated what it could of that.
+  uint64_t allocated_for() const { return measured_for_; }
   bool is_allocating() const { return to_keep_ && allocated_for() < to_keep_->wanted; }
   Instant step();
 
@@ -79,7 +81,6 @@ class SpaceWatch {
   bool is_known_ = false;
   std::optional<RoomToKeep> to_keep_;
   uint64_t measured_for_ = 0;         ///< What was wanted when the last measurement began.
-  Instant asked_at_{};                ///< For more than that.
   uint64_t kept_for_log_ = 0;         ///< On the filesystem.
   uint64_t restored_in_reserve_ = 0;  ///< Since repair last had room.
   uint64_t written_before_ = 0;       ///< SegmentWriter::written_bytes when the space was measured.

@@ -121,10 +121,15 @@ class StorageNode final : public Machine {
       obey_orders();
     }
     const Instant next_read = reads_.step(unwritten_bytes() > 0);
-    const Instant next_sweep = sweeper_.step(
-        [this](uint64_t bytes) { return takes(BlobKind::page, 0) && space_.has_room_for_last_copy(bytes); });
+    const Instant next_sweep = sweeper_.step(space_.is_short_of_inodes(), [this](uint64_t bytes) {
+      return takes(BlobKind::page, 0) && space_.has_room_for_last_copy(bytes);
+    });
     locator_.step();
     bookmark_.on_stamped(orders_.stamped());
+    if (std::exchange(noticed_stamp_, orders_.stamped()) != orders_.stamped() &&
+        space_.is_short_of_inodes()) {
+      inspector_.list_soon();  // That removes the older stamps.
+    }
     const Instant next =
         std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
                   bookmark_.step(), read_health_.step(), next_release_, blank_guard_.step(is_blank()),
@@ -353,7 +358,7 @@ class StorageNode final : public Machine {
   bool lacks_room_to_restore(const PutBlob& put, uint64_t size) {
     // The leader keeps other repair off the room for a dump's second copy.
     if (put.restores && repair_ && repair_->drain().is_open(put.id)) {
-      return size >= space_.room().own;
+      return !space_.has_room_to_drain(size);
     }
     return put.restores && !(put.label.kind == BlobKind::pack ? space_.has_room_to_restore(size)
                                                               : space_.has_room_for_last_copy(size));
@@ -671,6 +676,7 @@ class StorageNode final : public Machine {
   uint64_t told_mishaps_ = 0;
   std::tuple<std::vector<StorageId>, std::vector<StorageId>> told_retirements_;
   uint64_t noticed_losses_ = 0;
+  LogPlace noticed_stamp_;
   Instant loss_alarm_until_{};
   Instant stranger_alarm_until_{};
   DetectorTime started_at_ = world_.clock();

@@ -178,6 +178,7 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
   Trigger& trigger = unsaved_.add(id);
   trigger.decision = candidate.id;
   trigger.page = page;
+  trigger.decision_bytes = candidate.encoded.size();
   trigger.window = candidate.window;
   trigger.samples = candidate.samples;
   trigger.overtakes = admission_.overtakes(candidate);

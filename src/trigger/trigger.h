@@ -38,8 +38,9 @@ struct Trigger {
   Instant ripe_at;         ///< The later of its arrival and the end of its window.
   uint64_t new_bytes = 0;  ///< At least those of its samples that no earlier unsaved trigger needed.
   Cohort cohort;
-  bool overtakes = false;   ///< Whether it goes in the reserved class, past other clients' backlog.
-  bool is_counted = false;  ///< As in Needs.
+  uint32_t decision_bytes = 0;  ///< What this leader has added to the log for it, hits included.
+  bool overtakes = false;       ///< Whether it goes in the reserved class, past other clients' backlog.
+  bool is_counted = false;      ///< As in Needs.
 };
 
 }  // namespace pluck

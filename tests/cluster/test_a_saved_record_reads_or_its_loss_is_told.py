@@ -17,7 +17,6 @@ from harness.histories import (
     cut_power,
     salvage,
     save,
-    start_hosts,
     start_in_doubt,
     verdict,
 )

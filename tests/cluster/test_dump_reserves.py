@@ -5,7 +5,6 @@ from harness import blobs
 from harness.client import decision, window
 from harness.disks import SmallDisk
 from harness.histories import SMALL
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
 from test_dump_faults import accepted, dump
 
@@ -23,24 +22,21 @@ def test_a_later_trigger_leaves_a_dump_its_hold(running):
     assert outcome.last["complete"]
 
 
-@open_bug(876, "another program takes a dump's room", always_shows=False)
 def test_another_program_leaves_a_dump_its_room(configured, cleanup):
     detector = Detector(modules=1, channels=64, sample_period_ns=20_000, buffer_s=1)
     cluster = configured(detector=detector, readouts=1, builders=1, settings={"detector.hold_s": 1})
     disks = [cleanup.enter_context(SmallDisk(cluster.folder(name), 600)) for name in cluster.names("storage")]
     cluster.up()
     cluster.start_run()
+    sleep_until(now() + SECOND)  # For the rings to have the window's beginning.
     line = dump("supernova", 20)
     client = accepted(cluster, line)
     while now() < line["t"] + line["after"] + 3 * SECOND:
         for disk in disks:
             disk.fill()
         sleep_until(now() + SECOND // 5)
-    for name in cluster.names("storage"):
-        (cluster.folder(name) / "filler").unlink()
     (outcome,) = client.finish()
-    with known_bug():
-        assert outcome.last["complete"]
+    assert outcome.last["complete"]
 
 
 def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):

@@ -65,7 +65,6 @@ def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving): 
         assert cluster.objects("verify", "--run", 1, *source)[0]["records_checked"] == 2
 
 
-@open_bug(311, "restarts use up the inodes that a full disk keeps back")
 def test_commands_are_logged_after_every_start_on_disks_without_inodes(configured, cleanup):
     cluster, disks = on_disks(configured, cleanup, [{"inodes": 200}] * 3, **SMALL)
     save(cluster, "key", 2)
@@ -74,8 +73,7 @@ def test_commands_are_logged_after_every_start_on_disks_without_inodes(configure
     for action in ["pause", "resume"] * 25:  # More starts than inodes are kept back.
         cluster.kill(*STORAGE)()
         command = cluster.spawn("run", action)
-        with known_bug():
-            eventually(lambda command=command: command.poll() == 0, f"`run {action}`", cluster.allow(8))
+        eventually(lambda command=command: command.poll() == 0, f"`run {action}`", cluster.allow(8))
 
 
 @open_bug(240, "takeovers beside restarts of the builders overfill the room")

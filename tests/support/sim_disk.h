@@ -33,6 +33,8 @@ struct SimDiskConditions {
   uint64_t longest_read = UINT64_MAX;     ///< Longer ones fail.
   uint64_t filesystem = 0;                ///< 0: one of its own.
   std::vector<Disk::Neighbour> neighbours;
+  uint64_t inodes = UINT64_MAX;
+  Duration allocation{};  ///< How long it takes to keep more, the next time.
 };
 
 class SimDisk final : public Disk {
@@ -161,13 +163,17 @@ class SimDisk final : public Disk {
   }
 
   void measure(std::function<void(Result<Space>)> done) override {
+    if (to_keep_ > kept_ && conditions.allocation > 0s) {
+      process_->post_after(std::exchange(conditions.allocation, 0s), [=, this] { measure(done); });
+      return;
+    }
     serve(done, [=, this] {
       take_back_last_room();
       if (const auto bytes = std::exchange(to_keep_, std::nullopt); bytes && !conditions.read_only) {
         kept_ = std::min(*bytes, kept_ + free_bytes());
       }
       done(Space{conditions.capacity, free_bytes(),
-                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, UINT64_MAX,
+                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, free_inodes(),
                  conditions.neighbours, 0, kept_});
     });
   }
@@ -207,6 +213,9 @@ class SimDisk final : public Disk {
     const uint64_t capacity = conditions.capacity + given_;
     return capacity - std::min(capacity, used_bytes() + kept_);
   }
+  uint64_t free_inodes() const {
+    return conditions.inodes - std::min<uint64_t>(conditions.inodes, files.size());
+  }
   void take_back_last_room() { given_ -= given_ == 0 ? 0 : std::min(given_, free_bytes()); }
 
   Result<> write(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Lane lane) {
@@ -218,7 +227,7 @@ class SimDisk final : public Disk {
     if (lane == Lane::freeing && length > free_bytes() + kept_ && length <= last_room_bytes()) {
       given_ += length;
     }
-    if (length > free_bytes() + kept_) {
+    if (length > free_bytes() + kept_ || (free_inodes() == 0 && !files.contains(file))) {
       return failure("cannot write {}: No space left on device", file);
     }
     if ((files.contains(file) ? files[file].bytes.size() : 0) != offset) {

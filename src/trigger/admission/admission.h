@@ -47,8 +47,10 @@ class Admission {
   /// For the size of a candidate that has passed check(): whether it must wait for the storage nodes to
   /// allocate its room, and then be checked again.
   bool awaits_room(uint64_t bytes) { return disks_.awaits_allocation(bytes); }
+  /// On a disk. Its hits may be far more than its samples.
   uint64_t bytes_of(const Candidate& candidate) const {
-    return context_.config.detector.module_bytes(candidate.samples) * candidate.modules.size();
+    return context_.config.detector.module_bytes(candidate.samples) * candidate.modules.size() +
+           candidate.encoded.size();
   }
   /// For a candidate that has passed check(): whether it should go in the reserved class, though its type
   /// has no share.

@@ -28,7 +28,8 @@ DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_int
 
 void DiskRoom::add(const Trigger& trigger) {
   samples_[trigger.cohort] += samples_of(trigger);
-  last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size();
+  last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size() +
+                      trigger.decision_bytes;
   need_bound_ +=
       samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
   need_bound_ += overhead_.add(trigger);
@@ -126,13 +127,19 @@ bool DiskRoom::refuses_all_that_come() const {
 void DiskRoom::note_room() {
   if (context_.blobs.can_store(BlobKind::page)) {
     all_free_bytes_ = context_.blobs.free_bytes();
-    allocated_bytes_ = context_.blobs.allocated_bytes();
+    const uint64_t allocated = context_.blobs.allocated_bytes();
+    // Until all of a new dump's room is there, the triggers go on in what was allocated for them.
+    if (!is_allocated_for_dumps() && fit_with(for_dumps_, allocated)) {
+      allocated_for_dumps_ = for_dumps_;
+    }
+    allocated_bytes_ = allocated - std::min(allocated, allocated_for_dumps_);
   }
   set_aside(for_dumps_);
 }
 
 void DiskRoom::set_aside(uint64_t bytes) {
   for_dumps_ = bytes;
+  allocated_for_dumps_ = std::min(allocated_for_dumps_, bytes);
   free_bytes_ = all_free_bytes_ - std::min(all_free_bytes_, bytes);
 }
 
@@ -140,7 +147,7 @@ void DiskRoom::review_claim() {
   const RoomClaim::Need need{[this](uint64_t bytes) { return fit_with(awaited_bytes_, bytes); },
                              [this] { return this->need() + awaited_bytes_; }};
   const uint64_t claim = claim_.review(need, run_is_open_, context_.world.now());
-  context_.blobs.keep_room(claim_.to_allocate(), claim);
+  context_.blobs.keep_room(claim_.to_allocate() + for_dumps_, claim + for_dumps_);
 }
 
 void DiskRoom::end_wait() {

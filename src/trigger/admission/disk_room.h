@@ -19,7 +19,8 @@ namespace pluck {
 /// again beside packs that no record will name. So there must be room for all of it twice.
 ///
 /// Something else may fill the disks at any moment. So a trigger also waits until the nodes have allocated
-/// its room, which they have nearly always done in advance.
+/// its room, which they have nearly always done in advance. A dump's writers cannot wait, so only its
+/// `accepted` does.
 class DiskRoom {
  public:
   DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval);
@@ -33,8 +34,9 @@ class DiskRoom {
   /// Call it every few milliseconds.
   void review(bool run_is_open);
 
-  /// From now on triggers leave this much to the open dumps.
+  /// From now on triggers leave this much to the open dumps, and the nodes allocate it.
   void set_aside(uint64_t bytes);
+  bool is_allocated_for_dumps() const { return allocated_for_dumps_ == for_dumps_; }
   /// What the unsaved triggers leave to dumps, open or new.
   uint64_t unpromised_bytes() const { return all_free_bytes_ - std::min(all_free_bytes_, copies * need()); }
 
@@ -86,7 +88,8 @@ class DiskRoom {
   uint64_t all_free_bytes_ = 0;
   uint64_t for_dumps_ = 0;
   uint64_t free_bytes_ = 0;  ///< The rest.
-  uint64_t allocated_bytes_ = 0;
+  uint64_t allocated_for_dumps_ = 0;
+  uint64_t allocated_bytes_ = 0;  ///< The rest.
   uint64_t need_bound_ =
       0;  ///< At least what need() last was, and what the triggers since then may have added.
   bool run_is_open_ = false;

@@ -34,7 +34,7 @@ uint64_t Overhead::bytes_of(Tick tick) const {
 uint64_t Overhead::add(const Trigger& trigger) {
   Tick& tick = ticks_[tick_of(trigger)];
   const Tick before = std::exchange(tick, {tick.triggers + 1, tick.modules + trigger.modules.size()});
-  const uint64_t growth = bytes_of(tick) - bytes_of(before);
+  const uint64_t growth = bytes_of(tick) - bytes_of(before) + trigger.decision_bytes;
   bytes_ += growth;
   return growth;
 }
@@ -44,7 +44,7 @@ void Overhead::remove(const Trigger& trigger) {
   PLUCK_CHECK(found != ticks_.end());
   Tick& tick = found->second;
   const Tick before = std::exchange(tick, {tick.triggers - 1, tick.modules - trigger.modules.size()});
-  bytes_ -= bytes_of(before) - bytes_of(tick);
+  bytes_ -= bytes_of(before) - bytes_of(tick) + trigger.decision_bytes;
   if (tick.triggers == 0) {
     ticks_.erase(found);
   }

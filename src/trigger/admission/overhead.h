@@ -7,7 +7,8 @@
 
 namespace pluck {
 
-/// The disk room that unsaved triggers may take beyond their samples (S4).
+/// The disk room that unsaved triggers may take beyond their samples (S4): their decisions, records and
+/// padding.
 ///
 /// Packs and pages are written in whole blocks, so each tick of the job interval in which a window ends costs
 /// some, however small the trigger is. That holds until it is saved, since a link may lag at any time, and

@@ -230,7 +230,8 @@ bool DumpStage::answer(TriggerId trigger, Unanswered& dump) {
     return true;
   }
   if (!dump.saved_in && !dump.is_announced && log_.has_reached({.page = dump.accepted_in}) &&
-      book_.volumes().at(dump.volume).is_secured() && !log_.state().damaged.exact.contains(trigger)) {
+      book_.volumes().at(dump.volume).is_secured() && parts_.disks.is_allocated_for_dumps() &&
+      !log_.state().damaged.exact.contains(trigger)) {
     dump.is_announced = true;
     for (const Waiter waiter : dump.waiters) {
       parts_.sessions.tell_accepted(waiter, trigger);

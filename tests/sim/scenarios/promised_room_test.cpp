@@ -1,8 +1,15 @@
 // Something else fills every disk while triggers are unsaved.
 #include "sim/scenarios/scenario.h"
+#include "sim/tight_room.h"
 
 namespace pluck::sim {
 namespace {
+
+void fill_all_disks(Trial& trial) {
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.faults.trouble_disk(StorageId{node.index}, Faults::DiskTrouble::full, 1h);
+  }
+}
 
 TEST_P(Scenario, AcceptedTriggersAreSavedAndTheRunStopsOnDisksThatSomethingElseHasFilled) {
   Trial& trial = begin();
@@ -11,11 +18,47 @@ TEST_P(Scenario, AcceptedTriggersAreSavedAndTheRunStopsOnDisksThatSomethingElseH
   }
   trial.await("the triggers to be accepted", [&] { return trial.ledger.unsaved() == 3; });
   trial.run_for(100ms);
-  for (const Node& node : trial.config.nodes_of(Role::storage)) {
-    trial.faults.trouble_disk(StorageId{node.index}, Faults::DiskTrouble::full, 1h);
-  }
+  fill_all_disks(trial);
   trial.await("the triggers to be saved", [&] { return trial.ledger.unsaved() == 0; });
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+}
+
+TEST_P(Scenario, AnAcceptedDumpIsSavedWholeOnDisksThatSomethingElseHasFilled) {
+  Config config = small_config();
+  config.detector.channels = 15;
+  Trial& trial = begin(config);
+  Decision dump = decision();
+  dump.after = 20s;
+  dump.dump = true;
+  const Attempt& attempt = trial.submit(dump);
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    trial.cluster.disk(StorageId{node.index}).conditions.allocation = 700ms;
+  }
+  accepted(attempt);
+  fill_all_disks(trial);
+  EXPECT_THAT(gaps_of(answered(attempt, 60s)), testing::IsEmpty());
+}
+
+TEST_P(Scenario, OnTightDisksTheHitsOfDecisionsFitAfterAStall) {
+  Trial& trial = begin();
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.cluster.disk(StorageId{node.index}).conditions.capacity = 8U << 20;
+  }
+  answered(trial.submit(decision()));
+  trial.run_for(1s);
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.faults.pause(node.id, 2s);
+  }
+  const ActiveModules activity{std::vector(50'000, Hit{LinkId{0}, trial.loop.clock(), int64_t{1} << 30})};
+  std::vector<const Attempt*> attempts(40);
+  std::ranges::generate(attempts, [&] { return &trial.submit(decision(activity)); });
+  trial.await("each to be saved or refused",
+              [&] { return std::ranges::none_of(attempts, &Attempt::is_open); });
+  EXPECT_TRUE(std::ranges::any_of(attempts, [](const Attempt* each) { return each->complete.has_value(); }));
+  require_all_to_fit(trial);
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.cluster.disk(StorageId{node.index}).conditions = {};
+  }
 }
 
 }  // namespace

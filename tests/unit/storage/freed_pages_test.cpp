@@ -26,6 +26,24 @@ class FreedPagesTest : public testing::TestWithParam<uint64_t>, public Simulated
   }
 };
 
+TEST_P(FreedPagesTest, RestartsUseUpNoInodesAndLoseNoPage) {
+  for (SimDisk& disk : disks) {
+    disk.conditions.inodes = 12;
+  }
+  for (int round = 0; round < 30; ++round) {
+    write_pages(2);
+    ASSERT_TRUE(all_acknowledged()) << round;
+    loop.run_for(round % 2 == 0 ? 3s : 10ms * (loop.random().next() % 100));
+    for (uint32_t node = 0; node < size(); ++node) {
+      restart(node, &SimDisk::lose_power);
+    }
+    ASSERT_TRUE(all_on_two_disks()) << round;
+  }
+  loop.run_for(10s);
+  EXPECT_TRUE(std::ranges::all_of(blobs, [&](const Blob& page) { return copies_of(page) >= 2; }));
+  EXPECT_EQ(total("damaged_blobs_total"), 0);
+}
+
 TEST_P(FreedPagesTest, ThroughCrashesAndOldDisksTheFreedPagesGoAndAllOthersStay) {
   uint64_t first = 1;
   for (int round = 0; round < 8; ++round) {
