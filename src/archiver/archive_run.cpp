@@ -7,6 +7,7 @@
 #include "export/last_look.h"
 #include "log/archive_places.h"
 #include "log/volumes.h"
+#include "logbook/logbook_calls.h"
 #include "output/text.h"
 
 namespace pluck {
@@ -61,6 +62,9 @@ class RunArchiver {
       PLUCK_TRY(check_can_note(has_moved));
       PLUCK_TRY(client_.command(ReleaseRun{
           run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples, std::move(*log)}));
+    } else {
+      enter_command(config_, fmt::format("archive: the copies of run {} were checked, with {} mended",
+                                         run_.number, counted(report_.mended, "file")));
     }
     const RangeSet<RunNumber> earlier = RangeSet<RunNumber>{{{RunNumber{1}, run_.number}}} - state_.skipped -
                                         whole_runs_in(state_.volumes.archived);

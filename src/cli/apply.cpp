@@ -7,6 +7,7 @@
 #include "config/inquiry.h"
 #include "core/wording.h"
 #include "launch/own_state.h"
+#include "logbook/logbook_calls.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -81,6 +82,9 @@ Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyO
   PLUCK_TRY(check_all_live(proposal->differences));
   if (proposal->differences.empty()) {
     fmt::print(stderr, "The file does not differ from the configuration in force.\n");
+    if (!options.dry_run) {
+      enter_command(*in_force, "apply: nothing changed, since the file was in force already");
+    }
   } else if (!options.dry_run) {
     const auto client = Client::connect(*in_force);
     PLUCK_TRY(client);

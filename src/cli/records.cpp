@@ -176,16 +176,35 @@ Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64
                  dumps.empty() ? "" : "; " + not_saved_yet(dumps));
 }
 
+Result<> add_existing(Reader& client, const RunInfo& run, const RangeSet<uint64_t>& numbers,
+                      RangeSet<uint64_t>& found) {
+  if (numbers.empty()) {
+    return {};
+  }
+  return client.read_records(run, {.numbers = numbers, .with_packs = false}, [&](const Record& record) {
+    found.add({record.number(), record.number() + 1});
+    return Result<>();
+  });
+}
+
 Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {
+  RangeSet<uint64_t> found;
+  PLUCK_TRY(add_existing(client, run, numbers, found));
+  return check_all_found(numbers, found, run);
+}
+
+Result<> check_each_exists_in_some_run(Reader& client, const ReadOptions& options,
+                                       const RangeSet<uint64_t>& numbers) {
   if (numbers.empty()) {
     return {};
   }
   RangeSet<uint64_t> found;
-  PLUCK_TRY(client.read_records(run, {.numbers = numbers, .with_packs = false}, [&](const Record& record) {
-    found.add({record.number(), record.number() + 1});
-    return Result<>();
+  PLUCK_TRY(options.for_each_run(client, {.numbers = numbers}, [&](const RunInfo& run) {
+    return add_existing(client, run, numbers - found, found);
   }));
-  return check_all_found(numbers, found, run);
+  const RangeSet<uint64_t> missing = numbers - found;
+  return missing.empty() ? Result<>()
+                         : failure("no run has a record {}", some_of(range_names(missing), max_named_ranges));
 }
 
 /// Returns the numbers of those that it has printed.
@@ -217,11 +236,11 @@ Result<> get(const Source& source, const GetOptions& options) {
   PLUCK_TRY(client);
   RangeSet<uint64_t> wanted = query->numbers;
   wanted.remove({0, options.has_trigger_file() ? 1U : 0U});  // An empty file asks for nothing.
-  bool has_printed = false;
+  RangeSet<uint64_t> all_printed;
   const auto get_from = [&](const RunInfo& run) -> Result<> {
     const Result<RangeSet<uint64_t>> printed = print_records(**client, run, *query, options);
     PLUCK_TRY(printed);
-    has_printed = has_printed || !printed->empty();
+    all_printed.add(*printed);
     if (options.spans_runs()) {
       return {};
     }
@@ -234,7 +253,11 @@ Result<> get(const Source& source, const GetOptions& options) {
     return check_all_exist(**client, run, wanted - *printed);
   };
   PLUCK_TRY(options.for_each_run(**client, *query, get_from));
-  return has_printed || !options.spans_runs() ? Result<>() : failure("no record of any run matches");
+  if (!options.spans_runs()) {
+    return {};
+  }
+  return all_printed.empty() ? failure("no record of any run matches")
+                             : check_each_exists_in_some_run(**client, options, wanted - all_printed);
 }
 
 void describe(CommandLine& line) {

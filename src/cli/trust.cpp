@@ -21,6 +21,9 @@ Result<> trust(const Config& config, const std::vector<uint32_t>& links) {
       fmt::print("The time of link {} is believed from now on. It is {} its host's clock.\n", link,
                  offset_in_words(**lead));
     } else {
+      enter_command(
+          config,
+          fmt::format("trust: nothing changed, since the time of link {} was believed already", link));
       fmt::print("The time of link {} is believed already.\n", link);
     }
   }

@@ -186,6 +186,7 @@ Result<> Client::await_leader(const std::function<bool()>& answered, bool may_ta
            session().unknown_end() != nullptr;
   });
   if (answered()) {
+    was_let_in_ = true;
     return {};
   }
   session().give_up();
@@ -336,14 +337,24 @@ Result<ClusterStatus> Client::poll(StatusDetail detail, NodeFilter filter) {
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config_, std::nullopt);
     PLUCK_TRY(world);
     status_world_ = std::move(*world);
+    status_nodes_.emplace(*status_world_, config_);
     status_poll_ = std::make_unique<StatusPoll>(*status_world_, config_);
     status_driver_ = std::make_unique<Driver>(
         *status_world_, [this](Peer) { return status_poll_.get(); }, [this] { return status_poll_->step(); },
         *this);
   }
-  status_poll_->start(detail, std::move(filter));
-  status_driver_->run_until([&] { return status_poll_->finished(); });
-  ClusterStatus status = status_poll_->result();
+  const auto ask_all = [&] {
+    status_poll_->start(detail, filter);
+    status_driver_->run_until([&] { return status_poll_->finished(); });
+  };
+  ask_all();
+  NodeList& nodes = status_nodes_.value();
+  if (was_let_in_ && nodes.follow()) {
+    status_poll_ = std::make_unique<StatusPoll>(*status_world_, nodes.config());
+    ask_all();
+  }
+  ClusterStatus status = nodes.as_first_numbered(status_poll_->result());
+  was_let_in_ = was_let_in_ || status.trigger;
   status.refusal = status_world_->refusal();
   return status;
 }

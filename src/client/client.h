@@ -47,6 +47,7 @@ class Client final : public Reader {
 
   /// Fails within two seconds if no node at all answers. It does not wait for a leader.
   Result<> check_is_up();
+  /// Nodes are numbered as in the configuration that connect() was given, whatever the cluster has now.
   Result<ClusterStatus> status() { return poll(StatusDetail::brief); }
   Result<ClusterStatus> poll(StatusDetail detail, NodeFilter filter = nullptr);
 
@@ -93,6 +94,7 @@ class Client final : public Reader {
   Duration patience_;
   std::optional<Inquiry> inquiry_;
   bool has_failed_reads_unasked_ = false;
+  bool was_let_in_ = false;  ///< By a trigger node. Until then, a refusal means that `config_` is wrong.
   std::unique_ptr<SocketWorld> world_;
   NodeList nodes_;
   std::unique_ptr<Session> session_;
@@ -101,6 +103,7 @@ class Client final : public Reader {
   bool has_lent_store_ = false;
   std::unique_ptr<Driver> driver_;
   std::unique_ptr<SocketWorld> status_world_;
+  std::optional<NodeList> status_nodes_;
   std::unique_ptr<StatusPoll> status_poll_;
   std::unique_ptr<Driver> status_driver_;
 };

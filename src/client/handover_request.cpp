@@ -11,6 +11,9 @@ constexpr Duration round_interval = 40ms;
 constexpr Duration patience = 5s;
 /// After the last request: for its offer to lapse, or else for any node to take over.
 constexpr Duration time_to_settle = offer_lifetime + 1s;
+constexpr Duration unreachable_after = 700ms;
+/// A standby no longer answers for itself on a line that it relays.
+constexpr uint32_t detour_line = 1;
 
 class Runner final : public Machine {
  public:
@@ -42,7 +45,12 @@ HandoverRequest::HandoverRequest(World& world, const Config& config, std::option
 }
 
 bool HandoverRequest::on_message(Peer peer, const Message& message) {
-  const Node& node = nodes_[index_of(peer, nodes_).value()];
+  const Node& node = nodes_[index_of(peer_of(dialled_node(peer)), nodes_).value()];
+  if (peer != peer_of(node)) {
+    return result_ || dispatch<HandoverState>(
+                          message, [&](HandoverState state) { hear_on_detour(peer, std::move(state)); });
+  }
+  silences_[node.index].heard();
   return result_ ||
          dispatch<TriggerStatus, HandoverState>(message, [&](auto body) { hear(node, std::move(body)); });
 }
@@ -70,6 +78,47 @@ void HandoverRequest::hear(const Node& node, HandoverState state) {
     result_ = outcome(*next_, state.was_handed);
   } else {
     hindrance_ = std::move(state.hindrance);
+  }
+}
+
+void HandoverRequest::hear_on_detour(Peer line, HandoverState state) {
+  if (!state.from || *state.from >= nodes_.size() || nodes_[*state.from].id == dialled_node(line)) {
+    return;
+  }
+  const Node& node = nodes_[*state.from];
+  if (!state.leads_in) {
+    world_.close(line);  // A new one is joined to the next leader.
+  } else if (leader_ && *state.leads_in > leader_->epoch) {
+    result_ = outcome({&node, *state.leads_in}, state.was_handed);
+  } else if (leader_) {
+    hindrance_ = std::move(state.hindrance);
+  } else {
+    hear(node, TriggerStatus{.leading = true, .epoch = *state.leads_in});
+  }
+}
+
+void HandoverRequest::ask_on_detours() {
+  Detour detour;
+  for (const Node& node : nodes_) {
+    if (silences_[node.index].has_lasted(unreachable_after, world_.now())) {
+      detour.unreachable.push_back(node.index);
+    }
+  }
+  const bool lets_offer_lapse =
+      leader_ && latest_epoch_ == leader_->epoch && world_.now() >= since_ + patience;
+  if (detour.unreachable.empty() || lets_offer_lapse) {
+    return;
+  }
+  for (const Node& node : nodes_) {
+    if (std::ranges::count(detour.unreachable, node.index) == 0) {
+      const Peer line = peer_of(node.id, detour_line);
+      world_.dial_once(line);
+      world_.send(line, detour);
+      if (world_.version_of(line) >= handover_version) {
+        // With no epoch, it only asks who leads.
+        world_.send(line, AskHandover{leader_ ? leader_->epoch : Epoch{}, successor_});
+      }
+    }
   }
 }
 
@@ -102,7 +151,9 @@ Instant HandoverRequest::step() {
   next_round_ = now + round_interval;
   for (const Node& node : nodes_) {
     world_.send(peer_of(node), AskStatus{});
+    silences_[node.index].expect_answer(now);
   }
+  ask_on_detours();
   if (leader_ && world_.version_of(peer_of(*leader_->node)) < handover_version) {
     result_ = failure("{} runs an earlier version, which cannot hand over", leader_->node->name);
   } else if (leader_ && now < since_ + patience) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/result.h"
+#include "core/silence.h"
 #include "format/handover_messages.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
@@ -11,7 +12,7 @@
 namespace pluck {
 
 /// Asks the leader to hand over, and watches who leads next. It asks only the first leader that it finds, so
-/// it moves the lead once at most.
+/// it moves the lead once at most. While a trigger node is silent, it also asks through the others' relays.
 class HandoverRequest final : public Machine {
  public:
   struct Outcome {
@@ -38,6 +39,8 @@ class HandoverRequest final : public Machine {
 
   void hear(const Node& node, const TriggerStatus& status);
   void hear(const Node& node, HandoverState state);
+  void hear_on_detour(Peer line, HandoverState state);
+  void ask_on_detours();
   Result<Outcome> outcome(Term next, bool was_handed) const;
   Result<Outcome> give_up() const;
 
@@ -48,6 +51,7 @@ class HandoverRequest final : public Machine {
   Instant next_round_;
   std::optional<Term> leader_;
   std::optional<Term> next_;  ///< A later leader, which is asked how it came to lead.
+  std::vector<Silence> silences_ = std::vector<Silence>(nodes_.size());
   Epoch latest_epoch_;
   std::optional<std::string> hindrance_;
   std::optional<Result<Outcome>> result_;

@@ -46,4 +46,32 @@ bool NodeList::follow() {
   return true;
 }
 
+ClusterStatus NodeList::as_first_numbered(ClusterStatus status) const {
+  if (later_.empty()) {
+    return status;
+  }
+  const auto first_id = [&](NodeId node) { return first_.find_node(config().node(node).name); };
+  auto reports = std::exchange(status.reports, decltype(status.reports)(first_.nodes.size()));
+  auto network = std::exchange(status.network, decltype(status.network)(first_.nodes.size()));
+  network.resize(reports.size());
+  for (const Node& node : config().nodes) {
+    if (const std::optional<NodeId> id = first_id(node.id)) {
+      status.reports[id->value] = std::move(reports[node.id.value]);
+      status.network[id->value] = std::move(network[node.id.value]);
+    } else {
+      status.added[node.name] = std::move(reports[node.id.value]);
+    }
+  }
+  for (std::vector<NodeId>* list :
+       {&status.retired, &status.not_answering, &status.not_ready, &status.heard_by_leader}) {
+    for (const NodeId node : std::exchange(*list, {})) {
+      if (const std::optional<NodeId> id = first_id(node)) {
+        list->push_back(*id);
+      }
+    }
+  }
+  status.leader = status.leader ? first_id(*status.leader) : std::nullopt;
+  return status;
+}
+
 }  // namespace pluck

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/status.h"
 #include "net/socket_world.h"
 
 namespace pluck {
@@ -16,6 +17,8 @@ class NodeList {
   const Config& config() const { return later_.empty() ? first_ : later_.back(); }
   /// Call it before lockout(). If it returns true, the world has forgotten all but the trigger nodes.
   bool follow();
+  /// Takes a status whose nodes are numbered as in config(), and numbers them as in the first configuration.
+  ClusterStatus as_first_numbered(ClusterStatus status) const;
 
  private:
   SocketWorld& world_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,6 +37,9 @@ struct ClusterStatus {
   /// The silent readout nodes that the leader still hears, ascending. Only the asking host is cut off from
   /// them.
   std::vector<NodeId> heard_by_leader;
+
+  /// By name, the nodes that the cluster has gained since the client's configuration, and so have no NodeId.
+  std::map<std::string, std::optional<Report>> added;
 
   // Not with StatusDetail::brief.
   std::optional<StageTimes> stages;

@@ -17,6 +17,7 @@ Result<std::unique_ptr<SubmitClient>> SubmitClient::start(const Config& config, 
                                                           std::function<void()> after_events) {
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
   PLUCK_TRY(world);
+  (*world)->insist_on_seats();
   return std::unique_ptr<SubmitClient>(
       new SubmitClient(std::move(*world), config, std::move(listeners), std::move(after_events)));
 }

@@ -40,21 +40,22 @@ Config inquirer_config(const Config& config, const Places& places) {
 class Inquiry final : public Machine {
  public:
   Inquiry(SocketWorld& world, const Config& config, AskConfiguration ask, Duration limit,
-          const std::function<bool(const KnownConfiguration&)>& wanted, Detour detour)
+          const std::function<bool(const KnownConfiguration&)>& wanted, Detour detour, size_t needed)
       : world_(world),
         config_(config),
         ask_(ask),
         limit_(limit),
         wanted_(wanted),
-        detour_(std::move(detour)) {}
+        detour_(std::move(detour)),
+        needed_(needed) {}
 
   const std::optional<KnownConfiguration>& answer() const { return answer_; }
 
   void on_open(Peer peer) override { world_.send(peer, ask_); }
 
-  bool on_message(Peer /*peer*/, const Message& message) override {
+  bool on_message(Peer peer, const Message& message) override {
     return dispatch<KnownConfiguration>(message, [&](KnownConfiguration known) {
-      if (!answer_ && wanted_(known)) {
+      if (!answer_ && wanted_(known) && agreeing_.insert(peer).second && agreeing_.size() >= needed_) {
         answer_ = std::move(known);
       }
     });
@@ -84,6 +85,8 @@ class Inquiry final : public Machine {
   Duration limit_;
   const std::function<bool(const KnownConfiguration&)>& wanted_;
   Detour detour_;
+  size_t needed_;  ///< So many nodes must give a wanted answer.
+  std::set<Peer> agreeing_;
   Instant began_ = world_.now();
   Instant next_round_;
   std::optional<KnownConfiguration> answer_;
@@ -91,13 +94,14 @@ class Inquiry final : public Machine {
 
 std::optional<KnownConfiguration> inquire_at(const Places& places, const Config& config, Duration limit,
                                              const std::function<bool(const KnownConfiguration&)>& wanted,
-                                             const std::stop_token& stop, Detour detour = {}) {
+                                             const std::stop_token& stop, Detour detour = {},
+                                             size_t needed = 1) {
   const Config inquirer = inquirer_config(config, places);
   const auto world = SocketWorld::create(inquirer, std::nullopt);
   if (!world) {
     return std::nullopt;
   }
-  Inquiry inquiry(**world, inquirer, {shape_of(config)}, limit, wanted, std::move(detour));
+  Inquiry inquiry(**world, inquirer, {shape_of(config)}, limit, wanted, std::move(detour), needed);
   const std::stop_callback on_stop(stop, [&] { (*world)->stop(); });
   (*world)->run(inquiry);
   return inquiry.answer();
@@ -126,6 +130,19 @@ bool is_still_in_use(const Config& config, const Config& proposed) {
     return known.shape == shape && (known.addresses ? known.addresses == addresses : shape_tells);
   };
   return inquire_at(places, config, inquiry_limit, is_the_same, {}).has_value();
+}
+
+bool is_used_by(const Config& config, std::span<const Node> nodes, size_t needed,
+                const std::stop_token& stop) {
+  Places places;
+  for (const Node& node : nodes) {
+    places.emplace(node.address, node.port);
+  }
+  const auto is_the_same = [shape = shape_of(config),
+                            addresses = addresses_of(config)](const KnownConfiguration& known) {
+    return known.shape == shape && known.addresses == addresses;
+  };
+  return needed == 0 || inquire_at(places, config, inquiry_limit, is_the_same, stop, {}, needed).has_value();
 }
 
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit) {

@@ -25,6 +25,11 @@ std::optional<KnownConfiguration> logged_configuration(const Config& config, Dur
 /// Whether a node answers that runs with this configuration's shape and addresses, and not with the proposed.
 bool is_still_in_use(const Config& config, const Config& proposed);
 
+/// Whether at least `needed` of these nodes of the configuration answer, and run with its shape and
+/// addresses.
+bool is_used_by(const Config& config, std::span<const Node> nodes, size_t needed,
+                const std::stop_token& stop);
+
 /// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
 std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);
 

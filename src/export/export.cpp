@@ -74,7 +74,8 @@ class Exporter {
         livetime_(keeps_livetime_ ? folder.manifest().livetime : livetime_json(watch.livetime())),
         has_wrong_livetime_(!folder.manifest().losses.pages.empty() && watch.losses().empty() &&
                             has_final_livetime(folder.manifest()) &&
-                            contradicts(livetime_, folder.manifest().livetime)),
+                            (options.layout == ExportLayout::tables ||  // They say that pages lack.
+                             contradicts(livetime_, folder.manifest().livetime))),
         cutter_(watch.run().settings.detector, options.limits, folder.manifest().files.size(),
                 options.layout),
         workers_(options.workers) {}

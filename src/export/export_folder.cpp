@@ -5,8 +5,6 @@
 
 #include <set>
 
-#include "launch/process_lock.h"
-
 namespace pluck {
 namespace {
 
@@ -81,7 +79,8 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
   if (std::error_code error; fs::create_directories(folder, error), error) {
     return failure("cannot make the folder {}: {}", folder.native(), error.message());
   }
-  PLUCK_TRY(hold_lock(folder / (file_prefix(run.number) + "export.lock")));
+  Result<ProcessLock> lock = ProcessLock::take(folder / (file_prefix(run.number) + "export.lock"));
+  PLUCK_TRY(lock);
   const Manifest fresh{.run = run.number,
                        .started_at = run.started_at,
                        .configuration = configuration_json(run.settings),
@@ -93,7 +92,7 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
   Result<Manifest> manifest =
       fs::exists(folder / manifest_name(run.number)) ? resume(folder, run, fresh) : begin(folder, fresh);
   PLUCK_TRY(manifest);
-  return ExportFolder(folder, std::move(*manifest));
+  return ExportFolder(folder, std::move(*manifest), std::move(*lock));
 }
 
 void ExportFolder::add(ExportFile file, bool may_be_of_other_history) {

@@ -9,13 +9,14 @@
 
 #include "export/files.h"
 #include "export/manifest.h"
+#include "launch/process_lock.h"
 
 namespace pluck {
 
 class ExportFolder {
  public:
   /// Takes over the folder's export of this run, selection and layout, or else starts one. It stays locked
-  /// for the life of the process.
+  /// for as long as this lives.
   static Result<ExportFolder> open(const std::filesystem::path& folder, const RunInfo& run,
                                    const RecordQuery& selection, ExportLayout layout, std::string livetime);
 
@@ -53,9 +54,10 @@ class ExportFolder {
     bool keeps_old = false;
   };
 
-  ExportFolder(std::filesystem::path folder, Manifest manifest)
-      : folder_(std::move(folder)), manifest_(std::move(manifest)) {}
+  ExportFolder(std::filesystem::path folder, Manifest manifest, ProcessLock lock)
+      : lock_(std::move(lock)), folder_(std::move(folder)), manifest_(std::move(manifest)) {}
 
+  ProcessLock lock_;
   std::filesystem::path folder_;
   Manifest manifest_;
   std::vector<Added> drafts_;

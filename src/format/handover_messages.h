@@ -64,6 +64,10 @@ struct HandoverState {
   std::string hindrance;
   /// The leader of the epoch in question has handed over to the node that answers.
   bool was_handed = false;
+
+  Since<5> version_5;
+  std::optional<uint32_t> from;  ///< The index of the node that answers, since a standby may have relayed it.
+  std::optional<Epoch> leads_in;
 };
 
 }  // namespace pluck

@@ -5,6 +5,8 @@
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
+#include "launch/process.h"
+#include "launch/stored_claims.h"
 #include "launch/stranded_data.h"
 #include "note/note_file.h"
 
@@ -12,6 +14,10 @@ namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
+
+// How often a host without a leader looks whether it has missed an edit: if its file has one, and if not.
+constexpr Duration edit_look_interval = 1s;
+constexpr Duration file_look_interval = 15s;
 
 bool has_many_hosts(const Config& config) {
   const auto is_elsewhere = [&](const Node& node) { return node.host != config.nodes.front().host; };
@@ -40,6 +46,13 @@ bool would_shut_out_others(const Config& proposed, const Config& earlier) {
          is_still_in_use(earlier, proposed);
 }
 
+bool has_noted_no_running_run(const Host& host) {
+  // An edit may rename the host, and earlier versions kept no note.
+  const std::optional<HostNote> note =
+      read_note(note_path(host.config(), host.name())).value_or(std::nullopt);
+  return note && (note->phase == RunPhase::stopped || note->phase == RunPhase::paused);
+}
+
 /// A host that is silent may still be in the run, and hold the samples of accepted triggers. An edit would
 /// shut it out, and only a leader or an operator can tell that there is none.
 Result<> check_takes_no_edit_in_a_run(const Host& host, const fs::path& file) {
@@ -50,10 +63,7 @@ Result<> check_takes_no_edit_in_a_run(const Host& host, const fs::path& file) {
       !must_agree_on(own, earlier->config)) {
     return {};
   }
-  // An edit may rename the host, and earlier versions kept no note.
-  const std::optional<HostNote> note = read_note(note_path(own, host.name())).value_or(std::nullopt);
-  if ((note && (note->phase == RunPhase::stopped || note->phase == RunPhase::paused)) ||
-      logged_configuration(own)) {
+  if (has_noted_no_running_run(host) || logged_configuration(own)) {
     return {};
   }
   return failure(
@@ -64,8 +74,63 @@ Result<> check_takes_no_edit_in_a_run(const Host& host, const fs::path& file) {
       file.native());
 }
 
-Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {
-  const Result<Config> config = config_from(known, host.config(), file);
+/// What the file would give after `pluck down`, if hosts that run with it could not work with this one.
+std::optional<Config> waiting_edit(const Config& own, const fs::path& file) {
+  Result<Proposal> edit = read_proposal(own, file);
+  if (!edit || !has_many_hosts(own) || edit->config.dir != own.dir || !must_agree_on(edit->config, own)) {
+    return std::nullopt;
+  }
+  edit->config.standing = Standing::proposal;
+  return std::move(edit->config);
+}
+
+/// The first leader waits for this host's storage node, so its word never comes. It takes most trigger nodes'
+/// in its place. Nobody may be shut out who still holds samples under the old configuration.
+bool have_others_taken(const Config& edit, const Host& host, const std::stop_token& stop) {
+  const Config& own = host.config();
+  const auto is_elsewhere = [&](const Node& node) { return node.host != host.name(); };
+  std::vector<Node> readouts;
+  std::ranges::copy_if(edit.nodes_of(Role::readout), std::back_inserter(readouts), is_elsewhere);
+  const auto is_asked = [&](const Node& node) {
+    return !is_elsewhere(node) || std::ranges::count(readouts, node.host, &Node::host) > 0;
+  };
+  const auto keeps_samples_here = [&](const Node& node) {
+    return !is_elsewhere(node) && !check_unclaimed(own, node.index, {});
+  };
+  const std::span<const Node> triggers = edit.nodes_of(Role::trigger);
+  return is_used_by(edit, triggers, triggers.size() / 2 + 1, stop) &&
+         (has_noted_no_running_run(host) || (std::ranges::all_of(own.nodes_of(Role::readout), is_asked) &&
+                                             is_used_by(edit, readouts, readouts.size(), stop))) &&
+         std::ranges::none_of(own.nodes_of(Role::readout), keeps_samples_here);
+}
+
+/// Waits until it is known which configuration the host must take up. Nothing if it keeps its own.
+std::optional<Result<Config>> await_replacement(const Host& host, const fs::path& file,
+                                                const std::stop_token& stop) {
+  const Config& own = host.config();
+  const auto decides = [&](const KnownConfiguration& known) {
+    return known.is_logged || must_follow(own, known);
+  };
+  for (Duration limit = edit_look_interval; !stop.stop_requested();) {
+    if (const std::optional<KnownConfiguration> known = inquire(own, limit, decides, stop)) {
+      if (host_must_follow(own, *known, file)) {
+        return config_from(*known, own, file);
+      }
+      const Result<> marked = mark_in_force(own, file);
+      return marked ? std::nullopt : std::optional<Result<Config>>(tl::unexpected(marked.error()));
+    }
+    const std::optional<Config> edit = waiting_edit(own, file);
+    if (edit && have_others_taken(*edit, host, stop)) {
+      return *edit;
+    }
+    limit = edit ? edit_look_interval : file_look_interval;
+    // Without credentials, an inquiry fails at once.
+    wait_until([&] { return stop.stop_requested(); }, 50ms);
+  }
+  return std::nullopt;
+}
+
+Result<> replace_copy(const Host& host, const Result<Config>& config, const fs::path& file) {
   PLUCK_TRY(config);
   const Result<Host> same_host = Host::find(*config, host.name());
   PLUCK_TRY(same_host);
@@ -135,19 +200,13 @@ Result<> mark_in_force(const Config& config, const fs::path& file) {
 
 std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<void()> on_replaced) {
   return std::jthread([&host, file, on_replaced = std::move(on_replaced)](const std::stop_token& stop) {
-    const Config& own = host.config();
-    const auto decides = [&](const KnownConfiguration& known) {
-      return known.is_logged || must_follow(own, known);
-    };
-    const std::optional<KnownConfiguration> known = inquire(own, 24h * 365, decides, stop);
-    if (!known) {
+    const std::optional<Result<Config>> replacement = await_replacement(host, file, stop);
+    if (!replacement) {
       return;
     }
-    const bool differs = host_must_follow(own, *known, file);
-    const Result<> stored = differs ? replace_copy(host, *known, file) : mark_in_force(own, file);
-    if (!stored) {
+    if (const Result<> stored = replace_copy(host, *replacement, file); !stored) {
       spdlog::error("cannot take up the cluster's configuration: {}", stored.error().message);
-    } else if (differs) {
+    } else {
       spdlog::warn("the cluster has another configuration in force; starting again with that");
       on_replaced();
     }

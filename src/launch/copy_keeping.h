@@ -34,7 +34,8 @@ Result<> mark_in_force(const Config& config, const std::filesystem::path& file);
 
 /// Waits on a thread of its own for the leader's word on the host's configuration. A host may have started
 /// while it could not ask, and from a file or a copy that the cluster does not work with. Then the copy is
-/// replaced and `on_replaced` is called, on that thread, for the nodes to be started again.
+/// replaced and `on_replaced` is called, on that thread, for the nodes to be started again. The same happens
+/// without a leader if this host has missed an edit that the others have taken, and has the edited file.
 std::jthread confirm_copy(const Host& host, const std::filesystem::path& file,
                           std::function<void()> on_replaced);
 

@@ -47,7 +47,17 @@ int lock_as_only_reader(int descriptor) {
 
 }  // namespace
 
+ProcessLock::~ProcessLock() {
+  if (descriptor_ >= 0) {
+    close(descriptor_);
+  }
+}
+
 Result<> hold_lock(const std::filesystem::path& file) {
+  return ProcessLock::take(file).map([](ProcessLock lock) { lock.keep_for_good(); });
+}
+
+Result<ProcessLock> ProcessLock::take(const std::filesystem::path& file) {
   std::error_code ignored;
   std::filesystem::create_directories(file.parent_path(), ignored);
   int descriptor = open(file.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, DEFFILEMODE);
@@ -71,7 +81,7 @@ Result<> hold_lock(const std::filesystem::path& file) {
     wait_until([&] { return take() || (other && is_alive(*other)); }, dying_limit);
   }
   if (error == 0) {
-    return {};
+    return ProcessLock(descriptor);
   }
   close(descriptor);
   if (other) {

@@ -72,6 +72,14 @@ void Connector::lost(Peer peer) {
   }
 }
 
+void Connector::note_no_seat(NodeId node, bool is_refusal) {
+  crowded_.insert(node);
+  if (is_refusal) {
+    note_refusal(
+        node, "it has as many clients as its limit on open files allows; end some, or raise its `ulimit -n`");
+  }
+}
+
 std::optional<Error> Connector::refusal() const {
   if (refusals_.empty()) {
     return std::nullopt;
@@ -131,7 +139,7 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
   ++dialling_;
   const Instant since = std::chrono::steady_clock::now();
   if (pause_first) {
-    co_await sleep_for(least_dial_pause);
+    co_await sleep_for(crowded_.erase(node) > 0 ? refused_pause : least_dial_pause);
   }
   while (!is_forgotten(peer, numbering)) {
     const Config* const greeted_with = config_;

@@ -35,6 +35,9 @@ class Connector {
   void dial_once(Peer peer);
   /// Says that a socket that was handed over has closed.
   void lost(Peer peer);
+  /// Says that a dialled node has no seat for this client, which then dials it less often.
+  void note_no_seat(NodeId node, bool is_refusal);
+  size_t strangers() const { return strangers_.size(); }
 
   /// As in SocketWorld.
   std::optional<Error> refusal() const;
@@ -73,6 +76,7 @@ class Connector {
   std::set<Peer> dialled_;             ///< Open, or being dialled.
   std::set<Peer> kept_open_;
   std::set<NodeId> has_missed_;  ///< The latest dial to them has not connected.
+  std::set<NodeId> crowded_;     ///< They had no seat for the latest connection.
   std::map<NodeId, std::string> refusals_;
   int64_t dialling_ = 0;
   Strangers strangers_;

@@ -23,6 +23,7 @@
 #include "net/frame.h"
 #include "net/network_counts.h"
 #include "net/payload_loans.h"
+#include "net/seats.h"
 #include "net/setup.h"
 
 namespace pluck {
@@ -105,6 +106,8 @@ class AsioWorld final : public SocketWorld {
     return connector_.objection_of(node);
   }
 
+  void insist_on_seats() override { needs_seats_ = true; }
+
   void keep_open(Peer dialled) override { connector_.keep_open(dialled); }
   void dial_once(Peer dialled) override { connector_.dial_once(dialled); }
   bool is_open(Peer peer) const override { return channels_.contains(peer); }
@@ -121,6 +124,7 @@ class AsioWorld final : public SocketWorld {
     if (const auto removed = channels_.extract(peer)) {
       hang_up(removed.mapped()->connection.socket());
       closed_.push_back(peer);
+      seats_.remove_visitor(peer);
     }
   }
 
@@ -385,6 +389,7 @@ class AsioWorld final : public SocketWorld {
       if (!removed) {
         return false;
       }
+      parent_.seats_.remove_visitor(accepted);
       // The parent's lists keep the old Channel, which now looks closed.
       auto channel = std::make_shared<Channel>(std::move(*removed.mapped()));
       channel->paused = channel->is_set_aside = false;
@@ -429,7 +434,31 @@ class AsioWorld final : public SocketWorld {
   }
 
   void open(Peer peer, Tcp::socket socket, FormatVersion version) {
+    const bool is_visitor =
+        peer >= first_accepted_peer && !seats_.has_one_for(socket.native_handle(), connector_.strangers());
     add(std::make_shared<Channel>(Channel{peer, Connection(std::move(socket)), version}));
+    if (!is_visitor || !is_open(peer)) {
+      return;
+    }
+    if (version >= NoSeat::added_in) {
+      send(peer, NoSeat{});
+    }
+    if (const std::optional<Peer> oldest = seats_.add_visitor(peer)) {
+      close(*oldest);
+    }
+  }
+
+  void on_no_seat(Peer peer) {
+    if (peer >= first_accepted_peer) {
+      seats_.remove_visitor(peer);
+    } else if (is_node_) {
+      send(peer, NoSeat{});
+    } else {
+      connector_.note_no_seat(dialled_node(peer), needs_seats_);
+      if (needs_seats_) {
+        close(peer);
+      }
+    }
   }
 
   void add(const std::shared_ptr<Channel>& channel) {
@@ -515,7 +544,9 @@ class AsioWorld final : public SocketWorld {
       if (!channel->is_local) {
         counts_.remote_bytes_received += sizeof(FrameHeader) + message.body.size() + message.payload.size();
       }
-      if (is_node_ && message.kind == AskSetup::kind) {
+      if (message.kind == NoSeat::kind) {
+        on_no_seat(channel->peer);
+      } else if (is_node_ && message.kind == AskSetup::kind) {
         send(channel->peer, Setup{clock(), settings_}, {&message.payload, 1});
       } else if (started_with_ && message.kind == AskConfiguration::kind) {
         send(channel->peer, *started_with_);
@@ -590,7 +621,9 @@ class AsioWorld final : public SocketWorld {
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   Connector connector_;
+  Seats seats_;
   bool is_node_ = false;
+  bool needs_seats_ = false;
   std::optional<std::string> lends_on_;  ///< The host whose nodes may borrow payloads.
   std::vector<Setting> settings_;
   std::optional<KnownConfiguration> started_with_;  ///< Trigger nodes know more, and answer for themselves.

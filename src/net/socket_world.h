@@ -38,6 +38,8 @@ class SocketWorld : public World {
   virtual std::optional<Error> refusal() const = 0;
   /// The same for one node, as the bare cause.
   virtual std::optional<std::string> objection_of(NodeId node) const = 0;
+  /// For a client that is to stay: a node that has no seat for it (seats.h) then counts as refusing it.
+  virtual void insist_on_seats() = 0;
   /// For a client: goes on with a configuration that has the same trigger nodes. All other peers are
   /// forgotten, with no on_close.
   virtual void renumber(const Config& config) = 0;

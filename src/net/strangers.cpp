@@ -13,10 +13,14 @@ constexpr rlim_t descriptor_share = 4;
 
 }  // namespace
 
-size_t room_for_strangers() {
+size_t limit_on_open_files() {
   rlimit limit{};
   PLUCK_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  return std::clamp<rlim_t>(limit.rlim_cur / descriptor_share, 1, max_strangers);
+  return limit.rlim_cur;
+}
+
+size_t room_for_strangers() {
+  return std::clamp<rlim_t>(limit_on_open_files() / descriptor_share, 1, max_strangers);
 }
 
 std::optional<asio::ip::address> Strangers::make_room() {

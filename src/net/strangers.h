@@ -8,6 +8,7 @@
 
 namespace pluck {
 
+size_t limit_on_open_files();
 /// How many connections a port may keep open for those who have shown no credentials.
 size_t room_for_strangers();
 
@@ -32,6 +33,8 @@ class Strangers {
   // These two do nothing to one that was pushed out.
   void note_greeting(const Ticket& stranger);
   bool remove(const Ticket& stranger);
+
+  size_t size() const { return count_; }
 
  private:
   void insert(const Ticket& stranger);

@@ -100,6 +100,14 @@ class FileSource final : public LineSource {
 
   bool finished() override { return heads_.empty(); }
 
+  bool has_text_of(int descriptor) const override {
+    const auto is_there = [&](const Chunk& chunk) {
+      return checksum_of({.text = read(descriptor, chunk.offset, chunk.size)}) == chunk.checksum;
+    };
+    return read(descriptor, chunks_.back().offset + chunks_.back().size, 1).empty() &&
+           std::ranges::all_of(chunks_, is_there);
+  }
+
  private:
   static std::string_view line_at(const Chunk& chunk, size_t offset) {
     const std::string_view rest = std::string_view(chunk.text).substr(offset);
@@ -107,16 +115,17 @@ class FileSource final : public LineSource {
   }
 
   /// It is shorter if the file has shrunk or cannot be read.
-  std::string read(uint64_t offset, size_t size) const {
+  static std::string read(int descriptor, uint64_t offset, size_t size) {
     std::string text(size, '\0');
-    text.resize(std::max<ssize_t>(0, pread(descriptor_, text.data(), size, static_cast<off_t>(offset))));
+    text.resize(std::max<ssize_t>(0, pread(descriptor, text.data(), size, static_cast<off_t>(offset))));
     return text;
   }
 
   /// Where the line that holds this offset ends, newline included.
   uint64_t end_of_line(uint64_t offset, uint64_t file_size) const {
     for (; offset < file_size; offset += probe_bytes) {
-      if (const size_t newline = read(offset, probe_bytes).find('\n'); newline != std::string::npos) {
+      if (const size_t newline = read(descriptor_, offset, probe_bytes).find('\n');
+          newline != std::string::npos) {
         return std::min(offset + newline + 1, file_size);
       }
     }
@@ -140,7 +149,7 @@ class FileSource final : public LineSource {
       DecisionParser parser;
       for (size_t place = next_chunk++; place < chunks_.size(); place = next_chunk++) {
         Chunk& chunk = chunks_[place];
-        chunk.text = read(chunk.offset, chunk.size);
+        chunk.text = read(descriptor_, chunk.offset, chunk.size);
         if (chunk.text.size() < chunk.size) {
           is_whole = false;
         }
@@ -195,7 +204,7 @@ class FileSource final : public LineSource {
   /// Reads a chunk for playing. One that has changed gets no text, which makes each of its lines invalid.
   void open(Chunk& chunk) {
     chunk.is_open = true;
-    chunk.text = read(chunk.offset, chunk.size);
+    chunk.text = read(descriptor_, chunk.offset, chunk.size);
     if (chunk.text.size() < chunk.size || checksum_of(chunk) != chunk.checksum) {
       chunk.text.clear();
     }

@@ -25,6 +25,8 @@ class LineSource {
   virtual Result<> wait(Duration limit) = 0;
   /// Whether every line has been taken.
   virtual bool finished() = 0;
+  /// Whether that file is known to have just the text from which these lines came.
+  virtual bool has_text_of(int /*descriptor*/) const { return false; }
 };
 
 /// A regular file. It is surveyed before this returns, so that playing can begin at full speed wherever its
@@ -33,7 +35,8 @@ class LineSource {
 Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin,
                                                      Duration clock_offset);
 
-/// A pipe or a terminal. It reads ahead of what is due, up to a bound.
+/// A pipe or a terminal. It reads ahead of what is due, up to a bound. wait() fails once that has made a line
+/// late, but goes on reading.
 std::unique_ptr<LineSource> open_stream_source(int descriptor, Duration clock_offset);
 
 }  // namespace pluck

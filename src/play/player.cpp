@@ -1,6 +1,5 @@
 #include "play/player.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <set>
 
 #include "client/submit_client.h"
+#include "core/files.h"
 #include "play/line_source.h"
 #include "records/record.h"
 
@@ -193,7 +193,15 @@ class InputWatch {
     return {};
   }
 
-  /// As an editor does it, or a script that prepares the next batch.
+  /// As an editor does it, or a script that prepares the next batch. The same text again is no change.
+  Result<> check_has_not_changed(const LineSource& played) const {
+    if (was_written_anew() && !with_file(name_, "read", [&](int now) { return played.has_text_of(now); })) {
+      return bad_input("{} changed while it was played, and none of its new lines was sent", name_);
+    }
+    return {};
+  }
+
+ private:
   bool was_written_anew() const {
     struct stat now{};
     return S_ISREG(at_start_.st_mode) && stat(name_.c_str(), &now) == 0 &&
@@ -202,7 +210,6 @@ class InputWatch {
                         at_start_.st_mtim.tv_nsec);
   }
 
- private:
   int descriptor_;
   std::string name_;
   struct stat at_start_{};
@@ -264,9 +271,7 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
   PLUCK_TRY(counts);
   if ((*source)->finished()) {
     PLUCK_TRY(input.check_has_not_grown());
-  }
-  if (input.was_written_anew()) {
-    spdlog::warn("{} changed while it was played, and none of its new lines was sent", options.file);
+    PLUCK_TRY(input.check_has_not_changed(**source));
   }
   return counts;
 }

@@ -1,4 +1,5 @@
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -12,7 +13,7 @@ namespace pluck {
 namespace {
 
 constexpr size_t read_bytes = 64U << 10;
-constexpr size_t max_waiting_bytes = 128U << 20;
+constexpr size_t max_waiting_bytes = 256U << 20;
 
 class StreamSource final : public LineSource {
  public:
@@ -33,6 +34,9 @@ class StreamSource final : public LineSource {
 
   Result<> wait(Duration limit) override {
     const bool can_read = !ended_ && waiting_bytes_ < max_waiting_bytes;
+    if (const DetectorTime now = detector_now(clock_offset_); !can_read && !ended_ && next_due() > now) {
+      held_back_until_ = now;
+    }
     pollfd input{.fd = can_read ? descriptor_ : -1, .events = POLLIN};
     const timespec timeout{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
     if (ppoll(&input, 1, &timeout, nullptr) <= 0) {
@@ -45,7 +49,7 @@ class StreamSource final : public LineSource {
     }
     ended_ = size == 0;
     add_text(ended_ ? "\n" : std::string_view(buffer_.data(), std::max<ssize_t>(size, 0)));
-    return {};
+    return is_on_time_;
   }
 
   bool finished() override { return ended_ && waiting_.empty(); }
@@ -61,12 +65,25 @@ class StreamSource final : public LineSource {
         return;
       }
       if (std::optional<DecisionLine> line = parser_.parse(partial_, ++lines_, origin_, now)) {
+        check_was_not_held_back(*line);
         waiting_bytes_ += footprint(line->decision);
         // Lines that are overdue when they come go out in the order in which they came.
         waiting_.emplace(std::max(line->send, now), std::move(*line));
       }
       partial_.clear();
       text.remove_prefix(end + 1);
+    }
+  }
+
+  /// It is sent all the same, since its samples may still be there.
+  void check_was_not_held_back(const DecisionLine& line) {
+    if (is_on_time_ && !line.problem && line.send < held_back_until_) {
+      is_on_time_ = bad_input(
+          "line {} is sent late, since it came behind {} MiB of lines that were due after it, and a stream "
+          "is "
+          "read no further ahead. Sort the lines by time, or give them as a file",
+          line.number, max_waiting_bytes >> 20);
+      spdlog::warn("{}", is_on_time_.error().message);
     }
   }
 
@@ -80,6 +97,8 @@ class StreamSource final : public LineSource {
   bool ended_ = false;
   std::multimap<DetectorTime, DecisionLine> waiting_;
   size_t waiting_bytes_ = 0;
+  DetectorTime held_back_until_ = DetectorTime::min();  ///< Reading, by lines that were not due.
+  Result<> is_on_time_;
 };
 
 }  // namespace

@@ -20,29 +20,27 @@ RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
 }
 
 /// Its array would be allocated all the same, and the kernel would kill the process once it is half filled.
-Result<> check_fits_memory(const Record& dump, const Geometry& detector) {
-  const uint64_t bytes = dump.sample_bytes(detector);
+Result<> check_fits_memory(const Record& record, const Geometry& detector) {
+  const uint64_t bytes = record.sample_bytes(detector);
   if (const uint64_t limit = bytes > batch_bytes ? available_memory() / 2 : bytes; bytes > limit) {
     return bad_input(
         "record {} of run {} would take {:.0f} MB, and half of the free memory is {:.0f} MB. Read a part "
-        "with links= and between=, go through it in short stretches(), or leave dumps out with "
-        "Query(dump=False)",
-        dump.number(), run_of(dump.accepted.trigger), megabytes(bytes), megabytes(limit));
+        "with links= and between=, or go through it in short stretches(){}",
+        record.number(), run_of(record.accepted.trigger), megabytes(bytes), megabytes(limit),
+        record.is_dump() ? ", or leave dumps out with Query(dump=False)" : "");
   }
   return {};
 }
 
 class BatchOfRecords {
  public:
-  /// `fits` gets the error for the first dump that is left out.
+  /// `fits` gets the error for the first record that is left out.
   BatchOfRecords(const Geometry& detector, bool with_samples, Result<>& fits)
       : detector_(detector), with_samples_(with_samples), fits_(fits) {}
 
   bool has_room() const { return records_.size() < batch_records && bytes_ < batch_bytes; }
   void add(Record record) {
-    if (const Result<> fits =
-            with_samples_ && record.is_dump() ? check_fits_memory(record, detector_) : Result<>();
-        !fits) {
+    if (const Result<> fits = with_samples_ ? check_fits_memory(record, detector_) : Result<>(); !fits) {
       spdlog::warn("{}", fits.error().message);
       fits_ = fits_ ? fits : fits_;
       return;

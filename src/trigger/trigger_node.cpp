@@ -126,7 +126,8 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
+    const bool is_for_leader = message.kind == AskConfiguration::kind || message.kind == AskHandover::kind;
+    if (is_for_leader && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
     }
     if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour, Probe,
@@ -305,9 +306,12 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, const AskHandover& ask) {
     const bool is_meant = is_serving() && epoch_ == ask.epoch;
-    context_.world.send(peer, is_meant ? succession_.request(ask.successor)
-                                       : HandoverState{"it no longer leads, and no other node does yet",
-                                                       handed_from_ == ask.epoch});
+    HandoverState state =
+        is_meant ? succession_.request(ask.successor)
+                 : HandoverState{"it no longer leads, and no other node does yet", handed_from_ == ask.epoch};
+    state.from = context_.self.index;
+    state.leads_in = is_serving() ? std::optional(epoch_) : std::nullopt;
+    context_.world.send(peer, state);
   }
 
   void answer(Peer peer, AskReport /*ask*/) {

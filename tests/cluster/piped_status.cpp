@@ -1,4 +1,4 @@
-// One long-lived Client. For each line of its input it finds run 1, and prints whether status() has a leader.
+// One long-lived Client. For each line of its input it finds run 1, and prints who answers in status().
 #include <iostream>
 #include <string>
 
@@ -22,7 +22,16 @@ int main(int argc, char** argv) {
       return 1;
     }
     const auto status = (*client)->status();
-    std::cout << (status && status->leader ? "a leader\n" : "no leader\n") << std::flush;
+    if (!status) {
+      return 1;
+    }
+    for (const pluck::Node& node : config->nodes) {
+      std::cout << (status->reports.at(node.id.value) ? node.name : "") << ' ';
+    }
+    for (const auto& [name, report] : status->added) {
+      std::cout << (report ? name : "") << ' ';
+    }
+    std::cout << (status->leader ? "leader\n" : "\n") << std::flush;
   }
   return 0;
 }

@@ -54,5 +54,5 @@ def test_lines_that_are_added_meanwhile_are_not_passed_over_in_silence(cluster, 
     if now() > origin + 2 * SECOND:
         pytest.skip("this machine was held up until the file had been played")
     errors = player.communicate()[1].decode()
-    assert "while it was played" in errors and player.returncode == (0 if how == "replaced" else 2)
+    assert "while it was played" in errors and player.returncode == 2
     assert [record["key"] for record in cluster.objects("list", "--run", 1)] == ["first", "last"]

@@ -4,13 +4,14 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from checker.detector import SECOND, Detector
 from harness.client import decision
 from harness.cluster import BINARY
 from harness.histories import SMALL
-from harness.known_bugs import known_bug, open_bug
 from harness.processes import is_server
-from harness.waiting import eventually, now
+from harness.waiting import PATIENCE_S, eventually
 from test_python import PACKAGE_PATH
 
 
@@ -24,35 +25,47 @@ def test_a_python_pulse_ends_with_its_program(running):
     eventually(lambda: all(map(is_server, cluster.processes())), "the pulser to end", cluster.allow(5))
 
 
-@open_bug(980, "a piped line that is due waits behind later ones")
-def test_a_piped_line_is_not_held_up_by_150_mb_that_are_due_later(running):
-    cluster = running(detector=Detector(modules=2, buffer_s=60))
-    activity = {"hits": [{"link": 0, "t": 0, "charge": 1}] * 60_000}
-    later = json.dumps(decision("KEY", now() + 600 * SECOND, activity=activity), separators=(",", ":"))
+def pipe_a_due_line_behind(cluster, count, send):
+    """Each of the lines before it takes 1.44 MB of memory, and is refused, since its module is not there."""
+    activity = {"hits": [{"link": 999, "t": 0, "charge": 1}] * 60_000}
+    later = json.dumps(decision("KEY", send, activity=activity), separators=(",", ":"))
     lines, events = cluster.root / "lines.jsonl", cluster.root / "events.jsonl"
     with open(lines, "w") as file:
-        file.writelines(later.replace("KEY", f"later{n}") + "\n" for n in range(100))
-        print(json.dumps(decision("due")), file=file)
+        file.writelines(later.replace("KEY", f"later{n}") + "\n" for n in range(count))
+        print(json.dumps(decision("due", 0)), file=file)
     with open(lines) as source, open(events, "w") as sink:
-        cluster.spawn("submit", "--origin", 0, "-", stdin=source, stdout=sink)
+        submit = cluster.spawn("submit", "-", stdin=source, stdout=sink, stderr=subprocess.PIPE)
     lines.unlink()
-    with known_bug():
-        eventually(lambda: '"saved"' in events.read_text(), "the line that is due", cluster.allow(10))
+    return submit, events
 
 
-@open_bug(982, "a C++ client's status() calls a healthy cluster dead")
+def test_a_piped_line_is_not_held_up_by_150_mb_that_are_due_later(running):
+    cluster = running(detector=Detector(modules=2, buffer_s=60))
+    _, events = pipe_a_due_line_behind(cluster, 100, 600 * SECOND)
+    eventually(lambda: '"saved"' in events.read_text(), "the line that is due", cluster.allow(10))
+
+
+@pytest.mark.heavy
+def test_submit_names_a_line_that_lay_too_far_ahead_in_its_stream(running):
+    submit, _ = pipe_a_due_line_behind(running(**SMALL), 190, 20 * SECOND)
+    errors = submit.communicate(timeout=20 + PATIENCE_S)[1].decode()
+    assert submit.returncode == 2 and "line 191 is sent late" in errors
+
+
 def test_a_cpp_clients_status_outlives_another_number_of_builders(running):
     cluster = running(**SMALL)
     command = [BINARY.with_name("piped_status"), cluster.config]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
 
-        def sees_a_leader():
+        def status():
             print(file=client.stdin, flush=True)
-            return {"a leader\n": True, "no leader\n": False}[client.stdout.readline()]
+            return set(client.stdout.readline().split())
 
-        eventually(sees_a_leader, "a leader")
+        first = {"leader", *cluster.names("trigger", "etcd", "storage", "readout", "builder", "monitor")}
+        eventually(lambda: status() == first, "every node", cluster.allow(20))
         cluster.down()
         cluster.reconfigure(builders=2)
         cluster.up()
-        with known_bug():
-            eventually(sees_a_leader, "a leader", cluster.allow(5))
+        cluster.kill("storage-1")
+        running_now = first - {"storage-1"} | {"builder-1"}
+        eventually(lambda: status() == running_now, "every node that runs", cluster.allow(5))

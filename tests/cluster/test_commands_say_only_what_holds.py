@@ -87,7 +87,6 @@ def test_the_listed_decision_of_any_key_makes_no_second_record(running):
     assert len(records) == 1
 
 
-@open_bug(983, "`submit` exits with 0 though added lines were not sent")
 def test_submit_fails_if_an_editor_adds_a_line_to_its_file(running):
     cluster = running(**SMALL)
     first, added = (json.dumps(decision(key, 4 * SECOND)) + "\n" for key in ("first", "added"))
@@ -98,5 +97,26 @@ def test_submit_fails_if_an_editor_adds_a_line_to_its_file(running):
     submit.stdout.readline()
     edited.rename(played)
     assert b"added" not in submit.communicate(timeout=PATIENCE_S)[0]
-    with known_bug():
-        assert submit.returncode == 2
+    assert submit.returncode == 2
+
+
+def test_submit_succeeds_if_an_editor_saves_the_same_text(running):
+    cluster = running(**SMALL)
+    played, edited = cluster.root / "played.jsonl", cluster.root / "edited.jsonl"
+    for file in (played, edited):
+        file.write_text(json.dumps(decision("first", 2 * SECOND)) + "\n")
+    submit = cluster.spawn("submit", played, stdout=subprocess.PIPE)
+    submit.stdout.readline()
+    edited.rename(played)
+    submit.communicate(timeout=PATIENCE_S)
+    assert submit.returncode == 0
+
+
+def test_get_names_a_number_that_no_run_has(running):
+    cluster = running(**SMALL)
+    save(cluster, "first", 2)
+    cluster.pluck("run", "roll")
+    save(cluster, "second", 1)
+    assert len(cluster.objects("get", "--all-runs", 1, 2)) == 3
+    assert len(cluster.objects("get", "--all-runs", "--key", "second0", 1, 2)) == 1
+    assert "no run has a record 99999" in cluster.pluck("get", "--all-runs", 1, 99999, expect=1).stderr

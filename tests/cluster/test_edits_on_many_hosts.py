@@ -11,6 +11,7 @@ import pytest
 from checker.detector import SECOND, Detector
 from harness import processes
 from harness.client import decision
+from harness.histories import wait_for_the_notes
 from harness.layout import THREE_SERVERS
 from harness.waiting import PATIENCE_S, eventually, now
 from test_separate_machines import machine
@@ -233,4 +234,22 @@ def test_without_a_run_that_takes_triggers_hosts_take_the_edit_in_any_order(conf
     machines.run([*SERVERS, "late"], "up", "--detach")
     early.send_signal(signal.SIGCONT)
     early.communicate(timeout=PATIENCE_S)
+    machines.assert_all_work_together(with_the_file=True)
+
+
+def test_a_server_that_lost_power_in_a_run_takes_the_edit_only_after_the_readout_host(configured):
+    machines = Machines(configured, THREE_SERVERS, isolated=False)
+    cluster = machines.cluster
+    cluster.start_run()
+    wait_for_the_notes(cluster)
+    processes.kill(machines.pids_with(bytes(machines.files["c"].parent) + b"/"))
+    cluster.leader()
+    machines.run(["detector"], "down")
+    machines.run("ab", "down")
+    machines.edit()
+    for hosts in ("ab", "c"):
+        machines.run(hosts, "up", "--detach")
+    time.sleep(5)  # For all that "c" knows, the silent host still has accepted triggers' samples.
+    assert not cluster.objects("status", "-c", machines.files["a"], expect=None)[0]["leader"]
+    machines.run(["detector"], "up", "--detach")
     machines.assert_all_work_together(with_the_file=True)

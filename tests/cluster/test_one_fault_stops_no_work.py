@@ -55,11 +55,13 @@ def test_an_outage_of_a_storage_node_takes_no_room_for_good(running):
         )
 
 
-@open_bug(1107, "`handover` takes no detour through a standby")
 def test_handover_works_on_a_machine_that_is_cut_off_from_the_leader(running):
     cluster = running(hosts=THREE_SERVERS, isolated=True)
     save(cluster, "before", 1)
-    cluster.network.split([CLIENTS], [cluster.layout.host_of(cluster.leader())])
+    leader = cluster.leader()
+    cluster.network.split([CLIENTS], [cluster.layout.host_of(leader)])
     cluster.pluck("run", "roll")
-    with known_bug():
-        cluster.pluck("handover")
+    (away,) = cluster.objects("handover")
+    assert away["before"] == leader != away["leader"]
+    (back,) = cluster.objects("handover", leader)
+    assert back["leader"] == leader

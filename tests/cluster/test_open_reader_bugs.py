@@ -50,13 +50,13 @@ def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiv
         assert "min_charge" not in manifest(volume)["configuration"]
 
 
-@open_bug(1110, "an export of all runs keeps a file open for each")
 def test_an_export_takes_more_runs_than_it_may_open_files(running):
     cluster, most = running(**SMALL), 48
-    for _ in range(most):
+    for run in range(most):
+        save(cluster, f"run {run}", 1)
         cluster.pluck("run", "roll")
     cluster.stop_run()
     limited = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))}
     cluster.pluck("export", "--run", 1, "one", **limited)
-    with known_bug():
-        cluster.pluck("export", "--all-runs", "all", **limited)
+    cluster.pluck("export", "--all-runs", "all", **limited)
+    assert len(list((cluster.root / "all").glob("*.hdf5"))) == most

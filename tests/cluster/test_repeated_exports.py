@@ -2,6 +2,7 @@
 
 import time
 
+import h5py
 import pytest
 
 from harness import blobs
@@ -94,6 +95,28 @@ def test_gaps_are_filled_when_the_data_is_back(cluster, lost):
     export(cluster)
     assert exported(cluster.root / "a") == comparable(cluster.read_run(1).records)
     release(cluster)
+
+
+def test_tables_no_longer_say_that_pages_lack_once_those_are_back(cluster):
+    def lacks_pages(**options):
+        cluster.pluck("export", "--run", 1, "--layout", "tables", "a", "1-2", **options)
+        with h5py.File(cluster.root / "a" / FIRST_FILE) as file:
+            return file.attrs["livetime_lacks_pages"]
+
+    save(cluster, "key", 2)
+    earlier = set(blobs.pages(cluster))
+    cluster.pluck("include", "--link", 0)  # An event that changes no live time.
+    with_event = set(blobs.pages(cluster)) - earlier
+    save(cluster, "later", 1)
+    end_run(cluster)
+    gone = [page for number, page in blobs.pages(cluster).items() if number in with_event]
+    cold_start_without(cluster, *gone)
+    assert lacks_pages(expect=1)
+    cluster.down()
+    for page in gone:
+        page.mend()
+    cluster.up()
+    assert not lacks_pages()
 
 
 def test_a_failed_repeat_leaves_a_finished_export_finished(cluster):

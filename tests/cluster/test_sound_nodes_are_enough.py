@@ -17,7 +17,6 @@ OTHER_NODES += ["readout-0", "builder-0", "monitor-0"]
 FOUR_HOSTS = {"main": [*OTHER_NODES, "storage-0"], **{f"s{n}": [f"storage-{n}"] for n in (1, 2, 3)}}
 
 
-@open_bug(960, "a host that missed an edit keeps every leader from starting")
 def test_a_leader_starts_once_a_host_that_was_off_has_the_edited_file_too(configured):
     cluster = configured(hosts=THREE_SERVERS, detector=SMALL_DETECTOR)
     machines = Machines(cluster)
@@ -35,8 +34,7 @@ def test_a_leader_starts_once_a_host_that_was_off_has_the_edited_file_too(config
         file.write_text(cluster.config.read_text())
     for hosts in (others, ["c"]):
         machines.on(hosts, "up", "--detach", "--timeout", 10, expect=None)
-    with known_bug():
-        eventually(lambda: has_a_leader(cluster), "a leader", cluster.allow(10))
+    eventually(lambda: has_a_leader(cluster), "a leader", cluster.allow(10))
 
 
 def has_a_leader(cluster):

@@ -12,7 +12,6 @@ from harness.waiting import eventually
 FORMAT = Path(__file__).parents[2] / "docs" / "reference" / "archive-format.md"
 
 
-@open_bug(929, "a command that needs nothing of the leader is not entered")
 def test_the_history_has_an_archive_command_that_only_mended_a_file(cluster):
     def entries():
         return sum(
@@ -26,8 +25,15 @@ def test_the_history_has_an_archive_command_that_only_mended_a_file(cluster):
     next(pair[0].glob("run-*/*/pack*")).unlink()
     archives.archive(cluster, pair)
     eventually(entries, "the first command's entry")
-    with known_bug():
-        eventually(lambda: entries() == 2, "the second command's entry", cluster.allow(3))
+    eventually(lambda: entries() == 2, "the second command's entry", cluster.allow(3))
+
+
+def test_the_history_has_the_commands_that_found_nothing_to_do(cluster):
+    cluster.stop_run()
+    for command in (["run", "stop"], ["apply"], ["trust", "--link", 0]):
+        cluster.pluck(*command)
+    texts = [entry["text"] for entry in cluster.objects("history") if "nothing changed" in entry["text"]]
+    assert [text.split(":")[0] for text in texts] == ["run stop", "apply", "trust"]
 
 
 @open_bug(930, "the first dump's volume has the second number")

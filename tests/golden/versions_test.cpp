@@ -31,6 +31,7 @@
 #include "golden.h"
 #include "net/network_counts.h"
 #include "net/payload_loans.h"
+#include "net/seats.h"
 #include "net/setup.h"
 #include "storage/stamp_file.h"
 
@@ -129,7 +130,7 @@ std::set<std::string> schemas(FormatVersion version) {
       TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
       AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
       NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
-      BatchPace>(version);
+      BatchPace, NoSeat>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.
