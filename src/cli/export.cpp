@@ -76,7 +76,9 @@ Result<> export_command(const Source& source, const ReadOptions& reading, Export
   }
   const Result<std::unique_ptr<Reader>> reader = source.open();
   PLUCK_TRY(reader);
-  PLUCK_TRY(reading.for_each_run(**reader, *selection, [&](const RunInfo& run) {
+  RecordQuery search = *selection;
+  search.unsaved = options.follow ? RecordQuery::Unsaved::stop : RecordQuery::Unsaved::include;
+  PLUCK_TRY(reading.for_each_run(**reader, search, [&](const RunInfo& run) {
     options.run = run.number;
     return export_one(source, options, reading.json);
   }));

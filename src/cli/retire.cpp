@@ -52,9 +52,9 @@ Result<> confirm(const Node& node) {
 }
 
 /// The leader does that for a storage node.
-void enter_if_etcd(const Config& config, const Node& node, std::string_view command) {
+void enter_if_etcd(const Config& config, const Node& node, std::string text) {
   if (node.role == Role::etcd) {
-    enter_command(config, fmt::format("{0}: {1} was {0}d", command, node.name));
+    enter_command(config, std::move(text));
   }
 }
 
@@ -66,7 +66,7 @@ Result<> retire(const Config& config, const Node& node, bool confirmed) {
   }
   PLUCK_TRY(check_admitted(config));
   PLUCK_TRY(retire_node(config, node));
-  enter_if_etcd(config, node, "retire");
+  enter_if_etcd(config, node, fmt::format("retire: {} was declared gone", node.name));
   fmt::print("{0} is retired. `pluck reinstate {0}` brings in its replacement.\n", node.name);
   if (node.role == Role::storage) {
     fmt::print("Every record has two copies again once `pluck status` shows no single copies.\n");
@@ -76,7 +76,9 @@ Result<> retire(const Config& config, const Node& node, bool confirmed) {
 
 Result<> reinstate(const Config& config, const Node& node) {
   PLUCK_TRY(reinstate_node(config, node));
-  enter_if_etcd(config, node, "reinstate");
+  enter_if_etcd(
+      config, node,
+      fmt::format("reinstate: nothing changed, since {} is in service whenever it runs", node.name));
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
   return {};
 }

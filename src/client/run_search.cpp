@@ -85,10 +85,22 @@ bool may_have_match(const RunSummary& run, const RecordQuery& query) {
   return query.may_match(windows);
 }
 
+bool may_gain_match(const RunSummary& run, const RecordQuery& query) {
+  return query.unsaved == RecordQuery::Unsaved::stop && run.started_at &&
+         (run.phase == RunPhase::running || run.phase == RunPhase::paused) &&
+         query.may_match(RangeSet<DetectorTime>{{{*run.started_at - furthest_window, DetectorTime::max()}}});
+}
+
 /// Also if the run cannot be read well enough to tell.
 bool has_match(Reader& reader, RunNumber number, RecordQuery query) {
   query.with_packs = false;
-  const auto stop = [](const Record& /*record*/) -> Result<> { return failure("found"); };
+  const bool counts_unsaved = query.unsaved != RecordQuery::Unsaved::skip;
+  query.unsaved = counts_unsaved ? RecordQuery::Unsaved::include : query.unsaved;
+  // Whether a record is complete shows only once it is saved.
+  const bool wants_gaps = counts_unsaved && std::exchange(query.incomplete, false);
+  const auto stop = [=](const Record& record) {
+    return wants_gaps && record.saved && record.complete() ? Result<>() : failure("found");
+  };
   return !reader.find_run(number).and_then(
       [&](const RunInfo& run) { return reader.read_records(run, query, stop); });
 }
@@ -128,7 +140,8 @@ Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery&
         runs.insert(each);
       }
     }
-    if (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query)) {
+    if (may_gain_match(run, query) ||
+        (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query))) {
       runs.insert(run.run);
     }
   }

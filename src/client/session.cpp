@@ -1,5 +1,7 @@
 #include "client/session.h"
 
+#include "format/own_refusals_message.h"
+
 namespace pluck {
 namespace {
 
@@ -23,6 +25,24 @@ Session::Session(World& world, const Config& config, SessionListeners listeners)
       on_busy_state_(std::move(listeners.on_busy_state)),
       link_(world, config, on_busy_state_ != nullptr),
       submitter_(std::move(listeners.on_event)) {}
+
+void Session::tell_own_refusals(uint64_t more) {
+  own_refusals_.by_owner += more;
+  own_refusals_.all = own_refusals_.by_owner + submitter_.found_invalid();
+}
+
+void Session::send_own_refusals(Peer leader) {
+  auto& [by_owner, all, sent, counted] = own_refusals_;
+  if (sent == all || counted < sent) {
+    return;
+  }
+  if (world_.version_of(leader) < OwnRefusals::added_in) {
+    counted = sent = all;
+    return;
+  }
+  sent = std::min<uint64_t>(all, counted + UINT32_MAX);
+  world_.send(leader, OwnRefusals{static_cast<uint32_t>(sent - counted)});
+}
 
 void Session::command(Action action, std::function<void(Result<>)> done) {
   const uint64_t tag = next_tag_++;
@@ -74,6 +94,7 @@ void Session::handle(Peer peer, const Welcome& welcome) {
     submitter_.rewind();
     first_unsent_tag_ = 0;
     pace_ = {};
+    own_refusals_.sent = own_refusals_.counted;
   }
 }
 
@@ -95,6 +116,12 @@ const UnknownEnd* Session::unknown_end() const {
 }
 
 void Session::handle(Peer /*peer*/, const Answers& answers) {
+  const auto has_counted = [](const RefusedAnswer& answer) {
+    return std::ranges::count(answer.tags, OwnRefusals::tag) > 0;
+  };
+  if (own_refusals_.counted < own_refusals_.sent && std::ranges::any_of(answers.refused, has_counted)) {
+    own_refusals_.counted = own_refusals_.sent;
+  }
   submitter_.on_answers(answers);
 }
 
@@ -122,6 +149,7 @@ void Session::handle(Peer /*peer*/, const Head& head) {
 
 /// Sends decisions and requests in the order in which they were made. False if the connection is too full.
 bool Session::send_waiting(Peer leader) {
+  send_own_refusals(leader);
   while (world_.queued_bytes(leader) < max_queued_bytes) {
     const auto next = requests_.lower_bound(first_unsent_tag_);
     const uint64_t limit = next != requests_.end() ? next->second.decisions_before : submitter_.added();

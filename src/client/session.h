@@ -43,6 +43,10 @@ class Session final : public Machine {
   size_t open_decisions() const { return submitter_.open(); }
   /// How many of the first decisions have all had their final event.
   uint64_t finished_decisions() { return submitter_.finished_below(); }
+  /// Has the leader count the invalid decisions that it never sees: those that this session has refused so
+  /// far, and so many more, which its owner has.
+  void tell_own_refusals(uint64_t more);
+  bool has_untold_refusals() const { return own_refusals_.counted < own_refusals_.all; }
 
   void command(Action action, std::function<void(Result<>)> done);
   void ask_head(std::function<void(Head)> done, bool wants_new_page = false);
@@ -63,6 +67,13 @@ class Session final : public Machine {
     std::function<void(Head)> on_head;
   };
 
+  struct RefusalTotals {
+    uint64_t by_owner = 0;
+    uint64_t all = 0;
+    uint64_t sent = 0;
+    uint64_t counted = 0;  ///< By a leader.
+  };
+
   void handle(Peer peer, const Welcome& welcome);
   void handle(Peer peer, const NotLeader& not_leader);
   void handle(Peer peer, const Answers& answers);
@@ -75,11 +86,13 @@ class Session final : public Machine {
   void handle(Peer peer, const CommandDone& done);
   void handle(Peer peer, const Head& head);
   bool send_waiting(Peer leader);
+  void send_own_refusals(Peer leader);
 
   World& world_;
   std::function<void(const BusyState&)> on_busy_state_;
   LeaderLink link_;
   Submitter submitter_;
+  RefusalTotals own_refusals_;
   std::map<uint64_t, Request> requests_;  ///< By tag.
   uint64_t next_tag_ = 0;
   uint64_t first_unsent_tag_ = 0;

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t max_queued_bytes = 4U << 20;
 /// A refused connection is no event, so it has to be looked for.
 constexpr Duration look_for_lockout_every = 50ms;
+constexpr Duration time_to_tell = 1s;
 
 }  // namespace
 
@@ -32,6 +33,11 @@ SubmitClient::SubmitClient(std::unique_ptr<SocketWorld> world, const Config& con
       thread_([this] { world_->run(*this); }) {}
 
 SubmitClient::~SubmitClient() {
+  world_->post([this] {
+    const std::lock_guard lock(mutex_);
+    has_told_all_ = false;
+  });
+  wait(world_->now() + time_to_tell, [&] { return has_told_all_ == true || !has_leader_; });
   world_->post([this] {
     do {
       hand_over();
@@ -84,6 +90,10 @@ bool SubmitClient::drain(Instant deadline) {
   return wait(deadline, [&] { return finished_ >= so_far; });
 }
 
+void SubmitClient::count_invalid(uint64_t decisions) {
+  world_->post([this, decisions] { session_.tell_own_refusals(decisions); });
+}
+
 /// Returns the bytes that the session took.
 size_t SubmitClient::hand_over() {
   size_t bytes = 0;
@@ -97,6 +107,7 @@ size_t SubmitClient::hand_over() {
 Instant SubmitClient::step() {
   nodes_.follow();
   const size_t handed_over = hand_over();
+  session_.tell_own_refusals(0);
   Instant next = session_.step();
   if (!waiting_.empty() && session_.has_room()) {
     next = world_->now();
@@ -108,6 +119,9 @@ Instant SubmitClient::step() {
   queued_bytes_ -= handed_over;
   finished_ = session_.finished_decisions();
   has_leader_ = session_.has_leader();
+  if (has_told_all_) {
+    has_told_all_ = !session_.has_untold_refusals();
+  }
   lockout_ = has_leader_ ? std::nullopt : pluck::lockout(*world_, config_);
   changed_.notify_all();
   return has_leader_ ? next : std::min(next, world_->now() + look_for_lockout_every);

@@ -34,6 +34,8 @@ class SubmitClient final : private Machine {
   /// Waits until every decision so far has had its final event. False if the deadline came first, or there is
   /// a lockout().
   bool drain(Instant deadline = never);
+  /// For decisions that the caller itself has refused as invalid, so that the cluster counts them too.
+  void count_invalid(uint64_t decisions);
 
  private:
   SubmitClient(std::unique_ptr<SocketWorld> world, const Config& config, SessionListeners listeners,
@@ -52,12 +54,14 @@ class SubmitClient final : private Machine {
   std::function<void()> after_events_;
   std::deque<Submission> waiting_;  ///< Taken from the callers, and not yet by the session.
 
-  std::mutex mutex_;  ///< Guards the five members after changed_.
+  std::mutex mutex_;  ///< Guards the six members after changed_.
   std::condition_variable changed_;
   size_t queued_bytes_ = 0;
   uint64_t submitted_ = 0;
   uint64_t finished_ = 0;  ///< As in Session::finished_decisions.
   bool has_leader_ = false;
+  /// Set once the destructor waits for the leader to count this client's own refusals.
+  std::optional<bool> has_told_all_;
   std::optional<Error> lockout_;
   std::thread thread_;
 };

@@ -69,6 +69,7 @@ void Submitter::add(uint64_t tag, Decision&& decision) {
   if (checked) {
     unsent_.push_back(ticket);
   } else {
+    ++found_invalid_;
     invalid_.push_back({RefusalReason::invalid, checked.error().message, {ticket}});
   }
 }

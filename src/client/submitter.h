@@ -61,6 +61,7 @@ class Submitter {
   void on_resubmit(const Resubmit& resubmit);
   /// Refuses the decisions that are invalid whatever the leader's state. They are never sent.
   void refuse_invalid();
+  uint64_t found_invalid() const { return found_invalid_; }
   void give_up();
 
  private:
@@ -94,6 +95,7 @@ class Submitter {
   Credit credit_;
   uint64_t submitted_ = 0;  ///< In full, in this session.
   std::vector<RefusedAnswer> invalid_;
+  uint64_t found_invalid_ = 0;
   uint64_t added_ = 0;
   uint64_t open_bytes_ = 0;
 };

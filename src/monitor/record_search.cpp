@@ -70,6 +70,10 @@ Result<> search_run(Client& client, RunNumber number, const Search& search, Inst
   result.before = trigger_id(number, 1);
   const Result<RunInfo> run = client.find_run(number);
   PLUCK_TRY(run);
+  const uint32_t modules = run->settings.detector.modules;
+  if (std::ranges::any_of(search.query.modules, [=](ModuleId module) { return module.value >= modules; })) {
+    return bad_input("run {} has modules 0 to {}", number, modules - 1);
+  }
   const Result<uint64_t> count = count_triggers(client, *run);
   PLUCK_TRY(count);
   Range<uint64_t> left = search.numbers & Range<uint64_t>{1, *count + 1};

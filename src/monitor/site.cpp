@@ -136,7 +136,9 @@ Async<HttpResponse> Site::call(Worker& worker, Result<ClientJob> job) {
     co_return refusal(job.error());
   }
   if (worker.room == 0) {
-    co_return refusal(503, "the monitor is still working on earlier requests; try again shortly");
+    co_return refusal(503, &worker == &control_
+                               ? "another command is under way; see first what that does"
+                               : "the monitor is still working on earlier requests; try again shortly");
   }
   --worker.room;
   HttpResponse response =

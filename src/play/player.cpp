@@ -91,6 +91,7 @@ class Player {
   void send_due() {
     const DetectorTime time = detector_now(clock_offset_);
     std::vector<Submission> batch;
+    uint64_t invalid = 0;
     for (size_t lines = 0, bytes = 0; lines < max_batch_lines && bytes < max_batch_bytes &&
                                       source_.next_due().value_or(DetectorTime::max()) <= time;
          ++lines) {
@@ -98,11 +99,15 @@ class Player {
       bytes += footprint(line.decision);
       if (line.problem) {
         refuse(line);
+        ++invalid;
       } else {
         batch.push_back({line.number, std::move(line.decision)});
       }
     }
     printer_.print(events_);
+    if (invalid > 0) {
+      client_->count_invalid(invalid);
+    }
     sent_ += batch.size();
     bool has_room = batch.empty() || client_->submit(std::move(batch), next_look());
     while (!has_room && goes_on()) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/own_refusals_message.h"
 #include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/prefetch.h"
@@ -126,7 +127,9 @@ bool Leader::on_client_message(Peer peer, const Message& message) {
   }
   return sessions_.is_open(peer) &&
          (dispatch<AskHead>(message, [&](AskHead ask) { runs_.on_ask_head(peer, ask); }) ||
-          inbox_.add(peer, message));
+          inbox_.add(peer, message) || dispatch<OwnRefusals>(message, [&](OwnRefusals own) {
+            judge_.on_own_refusals(peer, own.decisions);
+          }));
 }
 
 void Leader::on_client_lost(Peer peer) {

@@ -33,6 +33,7 @@ Result<> run_trigger(const Config& config, const Node& node) {
   const Chronicle chronicle = [&](Occurrence told) {
     LogbookEntry entry = new_entry(std::move(told.kind), std::move(told.text), (*world)->clock());
     entry.id = told.id.value_or(entry.id);
+    entry.revision = told.revision;
     keeper.book().merge(std::move(entry));
   };
   const std::unique_ptr<Machine> machine = make_trigger_node(

@@ -198,7 +198,7 @@ Result<> RunControl::carry_out_once(const Command& command) {
     const CommandHistory& history = log_.state().commands;
     if (std::ranges::count(history.latest, *command.id) > 0) {
       // The last leader may have failed before it could tell of it.
-      untold_.emplace_back(log_.after_commit(), describe_command(command));
+      untold_.emplace_back(log_.after_commit(), describe_repeated_command(command));
       return {};
     }
     if (is_noted && !history.remembers_all_after(command.comes_after)) {
@@ -207,11 +207,12 @@ Result<> RunControl::carry_out_once(const Command& command) {
           "since; see `pluck status`");
     }
   }
+  Occurrence told = describe_command(command, log_.state(), configuration_.in_force().selection);
   const bool may_be_done = command.repeated && !command.id;
   PLUCK_TRY(std::visit([&](const auto& action) { return carry_out(action, may_be_done); }, command.action));
   if (is_noted) {
     CommandHistory& history = log_.change_state().commands;
-    untold_.emplace_back(log_.after_commit(), describe_command(command));
+    untold_.emplace_back(log_.after_commit(), std::move(told));
     ++history.count;
     history.latest.push_back(command.id.value_or(CommandId{}));
     if (history.latest.size() > remembered_commands) {

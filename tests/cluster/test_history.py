@@ -4,7 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from checker.detector import SECOND
-from harness.known_bugs import known_bug, open_bug
+from harness.client import decision
 from harness.waiting import eventually, now
 from harness.web import Site
 
@@ -90,20 +90,33 @@ def test_commands_and_changes_of_leader_are_entered_once_whichever_copies_are_lo
     assert "etcd started afresh" in entries(cluster, "start")[0]["text"]
 
 
-@open_bug(640, "a command that changed nothing is entered as if it had")
 def test_a_command_that_changes_nothing_is_not_said_to(cluster):
-    cluster.pluck("include", "--link", 2)
-    with known_bug():
-        assert "include: link 2 was included" not in [entry["text"] for entry in entries(cluster)]
+    for command in ("include", "exclude", "exclude", "include"):
+        cluster.pluck(command, "--link", 2)
+    cluster.pluck("reinstate", "storage-1")
+    cluster.pluck("run", "resume")
+    cluster.reconfigure(settings={"selection.min_charge": 77})
+    cluster.pluck("apply")
+    *texts, applied = [entry["text"] for entry in entries(cluster, "command")[1:]]
+    assert texts == [
+        "include: nothing changed, since link 2 was included already",
+        "exclude: link 2 was excluded",
+        "exclude: nothing changed, since link 2 was excluded already",
+        "include: link 2 was included",
+        "reinstate: nothing changed, since storage-1 was in service already",
+        "run resume: nothing changed, since run 1 was running already",
+    ]
+    assert "with min_charge 77 in place of" in applied
 
 
-@open_bug(641, "what a client itself refuses is not counted")
 def test_lines_that_submit_refuses_are_counted(cluster):
-    (cluster.root / "lines").write_text("no decision\n" * 20)
-    assert cluster.pluck("submit", "lines", expect=None).stdout.count('"invalid"') >= 20
+    client = cluster.client()
+    client.feed(decision("valid"))
+    client.wait_for("saved")
+    client.feed(*[b"no decision"] * 15, *[decision("negative", before=-1)] * 5)
+    assert [outcome.result for outcome in client.finish()[1:]] == ["invalid"] * 20
     cluster.stop_run()
-    with known_bug():
-        assert cluster.status()["refused"] == 20
+    assert cluster.status()["refused"] == 20
 
 
 def test_a_normal_start_raises_no_alarm(configured):

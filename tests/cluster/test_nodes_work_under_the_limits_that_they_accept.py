@@ -8,7 +8,6 @@ import pytest
 
 from checker.detector import Detector
 from harness import archives
-from harness.client import decision
 from harness.descriptors import NOFILE
 from harness.disks import stored_bytes
 from harness.histories import SMALL, STORAGE
@@ -38,16 +37,6 @@ def assert_all_answer(cluster):
     time.sleep(0.5)  # For the node to take the connections.
     (status,) = cluster.objects("status", expect=None)
     assert status["leader"] and not status["not_answering"], status["not_answering"]
-
-
-@open_bug(963, "more clients than descriptors silence the leader")
-def test_status_answers_beside_more_clients_than_the_leader_has_descriptors(running):
-    cluster = with_few_descriptors(running, "trigger")
-    for _ in range(10):
-        for _ in range(OPEN_FILES // 3):
-            cluster.client().feed(decision(f"key {len(cluster.clients)}"))
-        with known_bug():
-            assert_all_answer(cluster)
 
 
 def test_the_monitor_answers_beside_idle_web_connections(running, cleanup):

@@ -126,3 +126,7 @@ def test_a_tab_that_missed_a_run_is_not_told_that_it_cannot_follow_itself(runnin
     for overview in overviews(site, 2):
         _, text = site.request("/api/run", "POST", action="start", run=1, given_at=overview["steady_ms"])
         assert "run 1 cannot follow run 1" not in text
+
+
+def test_a_search_for_a_module_that_is_not_there_says_so(running):
+    assert "has modules 0 to 1" in Site(running(**SMALL)).request("/api/records", module=2)[1]

@@ -25,7 +25,8 @@ function filtersOfForm() {
   new FormData(form).forEach((value, name) => {
     const text = name === 'key' || name === 'type' ? String(value) : String(value).trim();
     if (text !== '') {
-      filters[name] = text;
+      // The page itself prints numbers with commas.
+      filters[name] = name === 'trigger' ? text.replace(/,(?=\d{3}\b)/g, '') : text;
     }
   });
   return filters;

@@ -1,5 +1,6 @@
 #include "trigger/intake/judge.h"
 
+#include "format/own_refusals_message.h"
 #include "log/selection.h"
 #include "trigger/era_search.h"
 #include "trigger/prefetch.h"
@@ -288,6 +289,16 @@ void Judge::refuse(Waiter waiter, const Refusal& refusal) {
     refused_.refusal = refusal;
   }
   refused_.tags.push_back(waiter.tag);
+}
+
+void Judge::on_own_refusals(Peer peer, uint32_t decisions) {
+  if (!sessions_.expect_answers(peer, 1)) {
+    sessions_.close(peer);
+    return;
+  }
+  send_refusal(peer, {&OwnRefusals::tag, 1},
+               {RefusalReason::invalid, "the client itself found it malformed, and has told its source why"},
+               decisions);
 }
 
 void Judge::pass_on_refusals() {

@@ -46,6 +46,7 @@ class Judge {
   /// Judges one turn's worth, from `first` on. Returns where to go on.
   size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
   void on_excess(Peer peer, const Excess& excess);
+  void on_own_refusals(Peer peer, uint32_t decisions);
   const std::vector<RefusalTally>& refusals() const { return tallies_; }
 
  private:
