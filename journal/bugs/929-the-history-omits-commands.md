@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** They also dial the nodes that keep the history.
 
 **Test.** The two tests of the history in `test_the_books_are_kept_as_the_manual_says.py`.
+
+A library's `stop_run()` with no run open is still not entered. The leader cannot tell it from the one that each `pluck down` sends.

@@ -12,3 +12,5 @@ Further messages have no test: the second of two starts is told to try again, "O
 **Fix.** The top line allows the same usual lull as the alarm does. A critical `recovering` says what to check. A first try kept it a warning, which broke the rule that no alarm is made milder by its cause. Also, "Older" says that it counts older records. A start with a used number is told that the run has been taken already.
 
 **Test.** `test_a_steady_slow_source_counts_as_recording` and `test_the_alarm_that_asks_for_nothing_is_never_critical` failed before. `test_a_tab_that_missed_a_run_is_not_told_that_it_cannot_follow_itself` in `test_the_page_says_only_what_is_known.py` did too.
+
+**Later.** A search for a module that a run lacks says so, which `test_a_search_for_a_module_that_is_not_there_says_so` checks. Without tests: the second of two commands is told that another is under way, and the Trigger field takes numbers with commas.
