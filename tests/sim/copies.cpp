@@ -141,6 +141,26 @@ size_t Copies::hosts_with(const BlobRef& ref) const {
   return hosts.size();
 }
 
+bool Copies::has_untold_second_host(const BlobRef& ref) const {
+  const auto found = blobs_.find(ref.id);
+  if (found == blobs_.end()) {
+    return false;
+  }
+  std::set<std::string> hosts;
+  for (const StorageId node : found->second.holders) {
+    hosts.insert(config_.nodes_of(Role::storage)[node.value].host);
+  }
+  if (hosts.size() >= 2) {
+    return false;
+  }
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    if (is_synced_on(cluster_.disk(StorageId{node.index}), found->second.bytes)) {
+      hosts.insert(node.host);
+    }
+  }
+  return hosts.size() >= 2;
+}
+
 std::set<std::string_view> Copies::racks_with(const BlobRef& ref) const {
   std::set<std::string_view> racks;
   if (const auto found = blobs_.find(ref.id); found != blobs_.end()) {

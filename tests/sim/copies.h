@@ -44,6 +44,8 @@ class Copies {
   const BlobLabel& label_of(BlobId id) const { return blobs_.at(id).label; }
   /// On how many hosts the blob is synced now, acknowledged or not.
   size_t hosts_with(const BlobRef& ref) const;
+  /// Whether it has been synced on two hosts, of which fewer have acknowledged it.
+  bool has_untold_second_host(const BlobRef& ref) const;
   /// The racks of the nodes that have acknowledged it.
   std::set<std::string_view> racks_with(const BlobRef& ref) const;
   /// Those whose disks have it synced now, also if a crash kept the node from saying so. It is slow.

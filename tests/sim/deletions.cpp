@@ -6,6 +6,14 @@
 #include "storage/segment_format.h"
 
 namespace pluck::sim {
+namespace {
+
+std::set<BlobId> synced_blobs_in(const std::string& file, SimDisk::Contents contents) {
+  contents.bytes.resize(std::min<size_t>(contents.synced, contents.bytes.size()));
+  return blobs_in(file, contents);
+}
+
+}  // namespace
 
 DeletionChecker::DeletionChecker(const Config& config, Cluster& cluster, const Copies& copies,
                                  const Ledger& ledger, Findings& findings)
@@ -72,9 +80,7 @@ LogPlace DeletionChecker::newest_page_on(StorageId node) const {
     if (!file.starts_with("pages")) {
       continue;
     }
-    SimDisk::Contents synced = contents;
-    synced.bytes.resize(std::min<size_t>(contents.synced, contents.bytes.size()));
-    for (const BlobId& page : blobs_in(file, synced)) {
+    for (const BlobId& page : synced_blobs_in(file, contents)) {
       newest = std::max(newest, {copies_.label_of(page).epoch, copies_.label_of(page).page});
     }
   }
@@ -117,8 +123,14 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
   if (blobs.empty()) {
     return;
   }
+  // A pack that is sent again is written again.
+  const auto has_another = [&](const BlobId& pack) {
+    return std::ranges::any_of(cluster_.disk(node).files, [&](const auto& other) {
+      return other.first != file && synced_blobs_in(other.first, other.second).contains(pack);
+    });
+  };
   for_each_unarchived([&](TriggerId trigger, const BlobId& pack) {
-    findings_.require(!blobs.contains(pack) || !copies_.must_keep(node, pack), "archive",
+    findings_.require(!blobs.contains(pack) || !copies_.must_keep(node, pack) || has_another(pack), "archive",
                       "storage-{} deletes a pack of {} that is not in both folders", node, name_of(trigger));
   });
 }

@@ -202,8 +202,8 @@ void Ledger::apply(const DumpSaved& dump) {
   }
   const VolumeId volume = volume_id(run_of(dump.accepted.trigger), dump.volume);
   const std::optional<Gap> stored = stored_.find_among(found->second.missing, volume, state().drained);
-  findings_.require(!stored, "complete", "{} lacks samples of link {} that are on a disk", name,
-                    stored.value_or(Gap{}).link);
+  findings_.require(!stored, "complete", "{} lists samples of link {} as {} that are on a disk", name,
+                    stored.value_or(Gap{}).link, name_of(stored.value_or(Gap{}).reason));
   ManifestTrail trail;
   for (trail.add(dump); trail.next();) {
     trail.take(copies_.find(*trail.next()));
@@ -212,8 +212,7 @@ void Ledger::apply(const DumpSaved& dump) {
   found->second.packs = trail.packs();
   for (const PackRef& pack : trail.packs()) {
     // A writer also counts a copy that was synced after it had hung up.
-    if (copies_.find(pack.blob) == nullptr || copies_.nodes_that_synced(pack.blob) >= 2 ||
-        copies_.hosts_with(pack.blob) < 2) {
+    if (!copies_.has_untold_second_host(pack.blob)) {
       copies_.require_two(pack.blob, "dump's blob");
     }
   }

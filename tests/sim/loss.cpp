@@ -193,6 +193,11 @@ bool Loss::answers_retries() {
   if (!trial_.await("the retries", [this] { return trial_.senders.front().idle(); }, 60s)) {
     return false;
   }
+  const auto is_damaged = [this](const auto& entry) {
+    return !had_its_packs(entry.first, trial_.loop.elapsed());
+  };
+  const bool has_too_many_damaged = std::cmp_greater(
+      std::ranges::count_if(trial_.ledger.triggers(), is_damaged), DamagedRecords::most_exact_ranges);
   for (const auto& [id, retry] : retries) {
     // A dump that a salvage left open has been given up meanwhile, which the ledger has checked.
     if (trial_.ledger.find(id) == nullptr && retry->decision.dump) {
@@ -200,7 +205,8 @@ bool Loss::answers_retries() {
                               name_of(id));
       continue;
     }
-    const bool is_among_too_many_damaged = !trial_.ledger.state().damaged.has(id).has_value();
+    const bool is_among_too_many_damaged =
+        has_too_many_damaged && !trial_.ledger.state().damaged.has(id).has_value();
     trial_.findings.require(!retry->is_unknown || !has_both_pages(id) || is_among_too_many_damaged, "holes",
                             "a retry of {} ends in unknown, though its pages are there", name_of(id));
     const Pages pages = pages_of(id);

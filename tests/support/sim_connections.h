@@ -22,6 +22,10 @@ inline void SimWorld::power_off() {
   std::ranges::for_each(branches_, &SimWorld::power_off);
   network_.places_[self_.value].powered = false;
   for (Socket& socket : all_sockets_) {
+    // What is overdue has met a cut, and nobody is left to send it again.
+    if (!socket.sent.empty() && socket.sent.front().arrival < loop().elapsed()) {
+      socket.sent.clear();
+    }
     std::erase_if(socket.sent, [](const Segment& segment) { return segment.kind == Segment::Kind::end; });
   }
 }

@@ -92,6 +92,16 @@ TEST_F(SimWorldTest, PowerLossLeavesAConnectionHalfOpenUntilItIsUsed) {
   EXPECT_THAT(reborn.events, ElementsAre("open"));
 }
 
+TEST_F(SimWorldTest, PowerLossTakesWhatACutHasHeldUp) {
+  network.cut(client.self(), server.self());
+  say("a");
+  loop.run_for(100ms);
+  client.power_off();
+  network.heal();
+  loop.run_for(1s);
+  EXPECT_THAT(at_server.events, ElementsAre("open"));
+}
+
 TEST_F(SimWorldTest, SwapsThatTimeOutApplyLateOrNever) {
   SimEtcd etcd(loop);
   SimRegister reg(etcd, client);
