@@ -115,7 +115,7 @@ others when it starts or loses something, 32 at a time, and hangs up a few secon
 | A file shrinks or disappears | Noticed within a second (later with thousands of files); the node scans what is left |
 | Bytes change | Found by the scrub, which reads everything in rounds, pausing 5 s between them, or 1 s after finding damage. After a restart it goes on where it was. |
 
-Repair deletes nothing, so a node that comes back after 30 s leaves some blobs with a copy too many.
+The packs that stood in for a node's are [deleted once it is back](bugs/1106-third-copies-stay.md).
 
 Both use what the disks have to spare, and `pluck status` says when repair and the scrub's round will end.
 

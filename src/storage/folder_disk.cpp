@@ -82,11 +82,12 @@ class FolderDisk final : public Disk {
   }
 
   Result<> check_place() {
-    const Result<> unmoved = move_guard_.check();
+    Result<> unmoved = move_guard_.check();
     if (!unmoved) {
       world_.post(on_moved_);
     }
-    return guard_.check().and_then([&] { return unmoved; });
+    PLUCK_TRY(guard_.check());
+    return unmoved;
   }
 
   /// The second check catches a disk that was unmounted or moved between the first and the work.

@@ -227,6 +227,13 @@ bool Inventory::free_pages(FreedPages freed) {
   });
 }
 
+void Inventory::shed(SegmentId id) {
+  PLUCK_CHECK(segments_.at(id).name.has_substitutes());
+  for_each_in(id, [this](const BlobId& pack) { drop(pack); });
+  forget_emptied(id);
+  ++shed_segments_;
+}
+
 void Inventory::forget_emptied(SegmentId id) {
   if (emptied_.size() == remembered_emptied) {
     emptied_.pop_front();

@@ -55,6 +55,8 @@ struct Segment {
   /// StorageOrders::commands when it turned up, or else in this process's first orders.
   std::optional<uint64_t> known_since;
 
+  /// Whether the inventory lists all that it holds. Only a footer shows that a copy has ended.
+  bool is_known_whole() const { return !suspect && !unreadable && (ends_in_footer || !is_copied_in); }
   /// Where `places` has the blob.
   std::optional<StoredCopy> place_of(const BlobId& id) const;
   /// A blob may be in a segment twice, and a footer does not say which copy is the damaged one.
@@ -138,6 +140,10 @@ class Inventory {
   /// Drops these pages, and ignores any more copies of them. It too must be repeated until it returns true.
   bool free_pages(FreedPages freed);
   const FreedPages& freed() const { return freed_; }
+  /// Drops a segment of substitutes that are no longer needed, and has its file deleted.
+  void shed(SegmentId id);
+  /// It grows whenever copies go that a partner may count on.
+  uint64_t departures() const { return losses_ + shed_segments_; }
   /// For a segment that holds nothing but freed pages, and whose file is to be deleted.
   void forget_emptied(SegmentId id);
   /// It remembers only the latest. The file of another is loaded, and emptied again.
@@ -201,6 +207,7 @@ class Inventory {
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t losses_ = 0;
+  uint64_t shed_segments_ = 0;
   uint64_t finds_ = 0;
   uint64_t segments_with_losses_ = 0;
   std::vector<Pairing> pairings_;  ///< By node.

@@ -19,10 +19,8 @@ bool PageSweeper::is_merged(const Segment& segment) const {
          segment.size <= most_merged_bytes;
 }
 
-/// Whether all that it holds is known, and it is to go. Only a footer shows that a copy has ended.
 bool PageSweeper::is_swept(const Segment& segment) const {
-  return (segment.freed_pages > 0 || is_merged(segment)) && !segment.suspect && !segment.unreadable &&
-         (segment.ends_in_footer || !segment.is_copied_in);
+  return (segment.freed_pages > 0 || is_merged(segment)) && segment.is_known_whole();
 }
 
 Instant PageSweeper::step(bool is_short_of_inodes, absl::FunctionRef<bool(uint64_t)> has_room) {

@@ -182,7 +182,7 @@ void Repair::deal_turns() {
 }
 
 void Repair::tend_partners() {
-  if (std::exchange(announced_losses_, inventory_.losses()) != inventory_.losses()) {
+  if (std::exchange(announced_losses_, inventory_.departures()) != inventory_.departures()) {
     wake_all();
   }
   const size_t sharing = std::ranges::count_if(
@@ -202,7 +202,7 @@ void Repair::tend_partners() {
 }
 
 StoragePeer Repair::self() {
-  return {inventory_.self(), first_incarnation_ + inventory_.losses(), orders_.current().position().era};
+  return {inventory_.self(), first_incarnation_ + inventory_.departures(), orders_.current().position().era};
 }
 
 bool Repair::is_lost(StorageId node) const {
@@ -234,6 +234,19 @@ bool Repair::is_welcome(const BlobId& id, StorageId node) const {
   };
   return can_be_partner(node) && (!racks_.share(node, inventory_.self()) ||
                                   std::ranges::all_of(inventory_.partners_of(id), gives_way));
+}
+
+bool Repair::take_back(const BlobId& pack, StorageId node) {
+  review_domains();
+  if (!partners_.contains(node) || !can_be_partner(node) || racks_.share(node, inventory_.self())) {
+    return false;
+  }
+  partners_.at(node).wake();
+  if (is_out(node) || partners_.at(node).failure() > replace_after) {
+    return false;
+  }
+  inventory_.pair_with(pack, node);
+  return true;
 }
 
 std::optional<uint64_t> Repair::single_copy_blobs() {
@@ -655,6 +668,9 @@ void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
       const auto& [entry, blob] = **copy;
       PutBlob put{request, entry.id, entry.checksum, entry.label, inventory_.self()};
       put.restores = true;
+      if (entry.label.kind == BlobKind::pack && entry.partner != node && !drain_.is_open(entry.id)) {
+        put.second_partner = entry.partner;
+      }
       for (const StorageId other : inventory_.partners_of(entry.id)) {
         put.second_partner = other != node && entry.label.kind != BlobKind::pack ? other : put.second_partner;
       }

@@ -17,7 +17,7 @@ namespace pluck {
 ///
 /// Every holder of a blob watches one partner for it, or two for a page. So if only one good copy is left,
 /// its holder finds its partner lacking, silent or retired, and sends the blob to that node or to another. It
-/// needs no agreement, and never deletes anything: at worst a blob gets a copy too many.
+/// needs no agreement, and never deletes anything: at worst a blob gets a copy too many (surplus_sweeper.h).
 ///
 /// The partner in a segment entry is only where to start. A node that shows that it holds the blob becomes
 /// the partner, which is how the copies of a hedged or repaired write find each other, again after each
@@ -60,6 +60,9 @@ class Repair {
   DumpDrain& drain() { return drain_; }
   /// How many blobs of open dumps await their second copy. They are among the single copies.
   uint64_t draining_blobs();
+
+  /// Makes the node the partner of a pack that is here, if it answers and no other would be better.
+  bool take_back(const BlobId& pack, StorageId node);
 
   /// Call it whenever a leader is heard.
   void note_leader() { led_at_ = world_.now(); }

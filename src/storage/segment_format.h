@@ -24,6 +24,8 @@ inline constexpr size_t full_segment_entries = 8192;
 inline constexpr uint64_t max_segment_bytes = 2 * full_segment_bytes;
 
 struct SegmentName {
+  static constexpr uint64_t substitutes_mark = uint64_t{0xffff} << 48;
+
   std::optional<RunNumber> run;  ///< The run whose packs it holds, or nothing for pages.
   uint64_t number = 0;           ///< Later segments have higher ones.
   uint64_t salt = 0;
@@ -35,6 +37,10 @@ struct SegmentName {
   std::optional<VolumeId> holds() const {
     return run ? std::optional(volume_id(*run, volume)) : std::nullopt;
   }
+  /// Whether its packs stand in for those of a node that was out (surplus_sweeper.h). The salt tells it, so
+  /// earlier versions read such a file as any other. One of theirs that has the mark by chance comes to no
+  /// harm.
+  bool has_substitutes() const { return run && (salt & substitutes_mark) == substitutes_mark; }
   std::string file() const;
   static std::optional<SegmentName> parse(const std::string& file);
 };

@@ -17,6 +17,8 @@ constexpr Duration gather_interval = 10ms;
 constexpr Duration review_interval = 100ms;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
+/// They cannot be deleted before that.
+constexpr Duration idle_limit_of_substitutes = 5s;
 /// An open segment's entries are in memory, and a node that catches up writes to every run at once.
 constexpr size_t max_open_entries = 3 * full_segment_entries;
 constexpr Duration hung_after = 5s;
@@ -38,14 +40,16 @@ Bytes padding_before(const SegmentEntry& entry, uint64_t end) {
 
 }  // namespace
 
-void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent) {
+void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent,
+                          std::optional<StorageId> stands_in_for) {
   const BlobLabel& label = entry.label;
-  const Holds holds =
-      label.kind == BlobKind::pack ? Holds{volume_id(label.run, label.volume), label.run_id} : Holds{};
+  const Holds holds = label.kind == BlobKind::pack
+                          ? Holds{volume_id(label.run, label.volume), label.run_id, stands_in_for}
+                          : Holds{};
   Stream& stream = streams_[holds];
   stream.queue.push_back({entry, std::move(blob), std::move(done)});
   stream.queued_bytes += cost_of(entry);
-  if (is_urgent || !holds.first) {
+  if (is_urgent || !holds.volume) {
     stream.gathers_until = {};
   }
   state(lane_of(entry.label.kind)).unwritten_bytes += cost_of(entry);
@@ -53,10 +57,10 @@ void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool
 
 void SegmentWriter::release(const StorageOrders& orders) {
   for (auto& [holds, stream] : streams_) {
-    if (holds.first && orders.frees(*holds.first, holds.second)) {
+    if (holds.volume && orders.frees(*holds.volume, holds.run_id)) {
       refuse_queued(stream);
     }
-    stream.is_archived = holds.first && orders.freed.volumes.contains(*holds.first);
+    stream.is_archived = holds.volume && orders.freed.volumes.contains(*holds.volume);
   }
 }
 
@@ -69,7 +73,7 @@ Instant SegmentWriter::step() {
   }
   Instant next = never;
   for (auto& [holds, stream] : streams_) {
-    const Disk::Lane lane = holds.first ? Disk::Lane::bulk : Disk::Lane::log;
+    const Disk::Lane lane = holds.volume ? Disk::Lane::bulk : Disk::Lane::log;
     if (reviews || is_due(stream, now)) {
       close_finished(stream, lane, find_surplus());
       drain(holds, stream, lane, now);
@@ -100,7 +104,7 @@ void SegmentWriter::look_for_hangs() {
     lane.hangs_for.reset();
   }
   for (const auto& [holds, stream] : streams_) {
-    std::optional<Duration>& longest = state(holds.first ? Disk::Lane::bulk : Disk::Lane::log).hangs_for;
+    std::optional<Duration>& longest = state(holds.volume ? Disk::Lane::bulk : Disk::Lane::log).hangs_for;
     for (const OpenSegment& open : stream.open) {
       if (const Duration waited = world_.now() - open.used_at; !open.writing.empty() && waited > hung_after) {
         longest = std::max(longest, std::optional(waited));
@@ -137,7 +141,8 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
     }
     const bool finished = open.id == surplus || stream.is_archived || segment->size >= full_segment_bytes ||
                           open.entries.size() >= full_segment_entries ||
-                          world_.now() - open.used_at > idle_limit;
+                          world_.now() - open.used_at >
+                              (segment->name.has_substitutes() ? idle_limit_of_substitutes : idle_limit);
     if (finished) {
       append_footer(disk_, inventory_, open.id, std::move(open.entries), lane);
     }
@@ -146,7 +151,7 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
 }
 
 void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now) {
-  const auto [volume, run_id] = holds;
+  const auto [volume, run_id, stands_in_for] = holds;
   const std::optional<RunNumber> run = volume ? std::optional(run_of(*volume)) : std::nullopt;
   if (is_failing(lane)) {
     refuse_queued(stream);
@@ -161,7 +166,7 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
       }
       const SegmentName name{.run = run,
                              .number = inventory_.next_segment_number(),
-                             .salt = world_.random(),
+                             .salt = world_.random() | (stands_in_for ? SegmentName::substitutes_mark : 0),
                              .run_id = run_id,
                              .volume = volume ? number_of(*volume) : 1};
       open = stream.open.insert(open, {inventory_.add_segment(name, 0)});

@@ -39,8 +39,10 @@ class SegmentWriter {
     return kind == BlobKind::pack ? Disk::Lane::bulk : Disk::Lane::log;
   }
 
-  /// The entry's offset is filled in here. A pack that `is_urgent` does not wait for others.
-  void write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent = false);
+  /// The entry's offset is filled in here. A pack that `is_urgent` does not wait for others. Those that stand
+  /// in for one node's copies get segments of their own.
+  void write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent = false,
+             std::optional<StorageId> stands_in_for = {});
   /// Drops the queued packs that the orders free, as not stored.
   void release(const StorageOrders& orders);
   Instant step();
@@ -72,8 +74,13 @@ class SegmentWriter {
     bool began_cramped = false;
   };
   using OpenSegments = std::list<OpenSegment>;
-  /// SegmentName::holds() and run_id.
-  using Holds = std::pair<std::optional<VolumeId>, RunId>;
+  struct Holds {
+    std::optional<VolumeId> volume;  ///< Nothing for pages.
+    RunId run_id;
+    std::optional<StorageId> stands_in_for;
+
+    friend auto operator<=>(const Holds&, const Holds&) = default;
+  };
   struct Stream {
     std::deque<Write> queue;
     uint64_t queued_bytes = 0;

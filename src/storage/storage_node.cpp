@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "format/original_messages.h"
 #include "storage/blank_guard.h"
 #include "storage/bookmark_keeper.h"
 #include "storage/copy_reader.h"
@@ -19,6 +20,7 @@
 #include "storage/shared_disk.h"
 #include "storage/space_watch.h"
 #include "storage/speed_probe.h"
+#include "storage/surplus_sweeper.h"
 
 namespace pluck {
 namespace {
@@ -112,7 +114,7 @@ class StorageNode final : public Machine {
       }
     };
     return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport,
-                    AskShare, AskShareVia, GetWholeBlob, AskDiskSpeed>(message, handle) &&
+                    AskShare, AskShareVia, GetWholeBlob, AskDiskSpeed, AskOriginal>(message, handle) &&
            sensible;
   }
 
@@ -124,6 +126,7 @@ class StorageNode final : public Machine {
     const Instant next_sweep = sweeper_.step(space_.is_short_of_inodes(), [this](uint64_t bytes) {
       return takes(BlobKind::page, 0) && space_.has_room_for_last_copy(bytes);
     });
+    const Instant next_inquiry = surplus_.step();
     locator_.step();
     bookmark_.on_stamped(orders_.stamped());
     if (std::exchange(noticed_stamp_, orders_.stamped()) != orders_.stamped() &&
@@ -133,7 +136,7 @@ class StorageNode final : public Machine {
     const Instant next =
         std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
                   bookmark_.step(), read_health_.step(), next_release_, blank_guard_.step(is_blank()),
-                  report_allocation(), restitution_.step(), relay_.calls().step()});
+                  report_allocation(), restitution_.step(), next_inquiry, relay_.calls().step()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -339,7 +342,7 @@ class StorageNode final : public Machine {
       }
       writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
                      is_page ? put.second_partner : std::nullopt},
-                    blob, on_written, put.restores);
+                    blob, on_written, put.restores, put.second_partner);
     }
   }
 
@@ -421,6 +424,26 @@ class StorageNode final : public Machine {
   }
 
   void answer(Peer peer, const AskShareVia& ask) { relay_.pass_on(peer, ask); }
+
+  void answer(Peer peer, const AskOriginal& ask) {
+    if (!can_read_for(peer)) {
+      world_.send(peer, OriginalHeld{ask.request});
+      return;
+    }
+    reader_.read_checked(ask.id, [this, peer, ask](const auto& copy) {
+      const bool vouches = copy && *copy && (*copy)->entry.checksum == ask.checksum && keeps_original(ask) &&
+                           (!ask.partner || repair_.value().take_back(ask.id, *ask.partner));
+      world_.send(peer,
+                  OriginalHeld{ask.request, vouches ? std::optional((*copy)->entry.partner) : std::nullopt});
+    });
+  }
+
+  bool keeps_original(const AskOriginal& ask) const {
+    const std::optional<SegmentId> segment = inventory_.segment_of(ask.id);
+    const StorageOrders& orders = orders_.current();
+    return segment && !inventory_.segments().at(*segment).name.has_substitutes() && repairs() &&
+           !sharing_.stands_back && !orders.is_retired(inventory_.self()) && orders.position().era == ask.era;
+  }
 
   void answer(Peer peer, const GetWholeBlob& get) {
     if (!can_read_for(peer)) {
@@ -662,6 +685,13 @@ class StorageNode final : public Machine {
   SpaceWatch space_;
   SpeedProbe probe_;
   ShareRelay relay_{world_, config_};
+  SurplusSweeper surplus_{world_,
+                          inventory_,
+                          orders_,
+                          reader_,
+                          writer_,
+                          relay_.calls(),
+                          static_cast<uint32_t>(config_.nodes_of(Role::storage).size())};
   SharedDisk sharing_;
   Instant gets_packs_until_{};
   Instant next_sharing_review_{};

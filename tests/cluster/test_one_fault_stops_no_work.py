@@ -34,7 +34,6 @@ def test_decisions_with_many_hits_in_a_stall_do_not_jam_the_log(configured, clea
     eventually(lambda: submit.poll() is not None, "each to be saved or refused", cluster.allow(15))
 
 
-@open_bug(1106, "the copies that replaced a silent node's stay when it is back")
 def test_an_outage_of_a_storage_node_takes_no_room_for_good(running):
     cluster = running(**SMALL)
     save(cluster, "key")
@@ -49,10 +48,9 @@ def test_an_outage_of_a_storage_node_takes_no_room_for_good(running):
     eventually(lambda: holders().count(set(STORAGE)) > before, "repair to replace its copies")
     resume()
     cluster.wait_until_healthy()
-    with known_bug():
-        eventually(
-            lambda: holders().count(set(STORAGE)) <= before, "the third copies to go", cluster.allow(10)
-        )
+    eventually(lambda: holders().count(set(STORAGE)) <= before, "the third copies to go")
+    cluster.wait_for_two_copies()
+    assert all(len(nodes) >= 2 for nodes in holders()) and cluster.verifies(1)
 
 
 def test_handover_works_on_a_machine_that_is_cut_off_from_the_leader(running):

@@ -20,6 +20,7 @@
 #include "format/link_trouble.h"
 #include "format/logbook_messages.h"
 #include "format/note.h"
+#include "format/original_messages.h"
 #include "format/own_refusals_message.h"
 #include "format/pace_messages.h"
 #include "format/page.h"
@@ -131,7 +132,7 @@ std::set<std::string> schemas(FormatVersion version) {
       TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
       AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
       NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
-      BatchPace, NoSeat, OwnRefusals>(version);
+      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

@@ -109,7 +109,27 @@ void DeletionChecker::check_word_is_safe(StorageId node, const BlobId& blob) {
 
 void DeletionChecker::check_removal(StorageId node, const std::string& file,
                                     const SimDisk::Contents& contents) {
-  const std::set<BlobId> blobs = blobs_in(file, contents);
+  std::set<BlobId> blobs = blobs_in(file, contents);
+  // S11. A disk may have been lost since its node answered, or a crash have kept it from acknowledging.
+  if (SegmentName::parse(file).value_or(SegmentName{}).has_substitutes()) {
+    std::map<BlobId, size_t> elsewhere;
+    for (StorageId other; other.value < config_.nodes_of(Role::storage).size(); ++other) {
+      std::set<BlobId> originals;
+      for (const auto& [name, held] : cluster_.disk(other).files) {
+        if (!SegmentName::parse(name).value_or(SegmentName{}).has_substitutes()) {
+          originals.merge(blobs_in(name, held));
+        }
+      }
+      for (const BlobId& pack : blobs) {
+        elsewhere[pack] +=
+            other != node && (originals.contains(pack) ||
+                              (copies_.has_acknowledged(other, pack) && !copies_.must_keep(other, pack)))
+                ? 1
+                : 0;
+      }
+    }
+    std::erase_if(blobs, [&](const BlobId& pack) { return elsewhere[pack] >= 2; });
+  }
   for (const BlobId& blob : ledger_.state().deletions_need ? blobs : std::set<BlobId>()) {
     if (copies_.must_keep(node, blob)) {
       check_word_is_safe(node, blob);
