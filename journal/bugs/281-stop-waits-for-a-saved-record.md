@@ -13,6 +13,6 @@ each swap in etcd also said which pages had passed the gate, and `saved` waited 
 To pass the record unchecked would bring 221 back, which is worse.
 
 **Test.** `test_a_saved_record_holds_up_no_stop.py` shows that the run stops once there is room.
-`test_a_saved_record_holds_up_no_stop_after_a_takeover_beside_a_full_disk` in `test_room_can_be_won_back.py` is expected to fail. It is not strict, since the leader must die before it writes another page, which cannot be forced from outside.
+The scenario `ASavedRecordHoldsUpNoStopAfterATakeoverBesideAFullDisk` is expected to fail. It replaced a test on real processes, where the leader could not be made to die before its next page.
 
 **Cost.** None.

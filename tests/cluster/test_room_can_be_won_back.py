@@ -1,16 +1,13 @@
 """Full disks hold up neither accepted triggers nor a start, and runs that are safe elsewhere leave them."""
 
-import time
-
-from checker.detector import MS, SECOND
+from checker.detector import SECOND
 from harness import archives, blobs
-from harness.client import decision, window
+from harness.client import decision
 from harness.disks import stored_bytes
 from harness.freeing import is_freed
 from harness.histories import SMALL, STORAGE, release, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
-from test_a_saved_record_holds_up_no_stop import DETECTOR
 from test_archivers import SHORT_VOLUMES, archiving  # noqa: F401
 from test_reserved_blocks import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
 from test_room import on_disks
@@ -92,22 +89,3 @@ def test_the_accepted_triggers_of_four_runs_are_saved_on_filled_disks(configured
     cluster, client = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs=4, timeout=None)
     with known_bug():
         eventually(lambda: len(client.heard("saved")) == MEGABYTES, "every record", cluster.allow(8))
-
-
-@open_bug(281, "after a takeover, `run stop` waits for a saved record", always_shows=False)
-def test_a_saved_record_holds_up_no_stop_after_a_takeover_beside_a_full_disk(configured, cleanup):
-    options = {"detector": DETECTOR, "readouts": 1, "settings": {"detector.hold_s": 3}}
-    cluster, disks = on_disks(configured, cleanup, [{"megabytes": 400}] * 2 + [{}], **options)
-    disks[2].fill()
-    eventually(lambda: cluster.alarms_of("storage-2"), "the alarm")
-    pids = cluster.pids("storage-0", cluster.leader())
-    time.sleep(2)  # For the rings to have the window.
-    client = cluster.client()
-    client.wait_for("start")
-    client.feed(window("key", now() - 2 * SECOND, now() - 50 * MS, modules="all"))
-    client.wait_for("saved", every=0.002)
-    cluster.fail("kill", pids=pids)
-    cluster.leader()
-    stop = cluster.spawn("run", "stop")
-    with known_bug():
-        eventually(lambda: stop.poll() == 0, "the stop", cluster.allow(8))

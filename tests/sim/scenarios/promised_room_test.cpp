@@ -1,4 +1,6 @@
 // Something else fills every disk while triggers are unsaved.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 #include "sim/tight_room.h"
 
@@ -59,6 +61,26 @@ TEST_P(Scenario, OnTightDisksTheHitsOfDecisionsFitAfterAStall) {
   for (const Node& node : trial.config.nodes_of(Role::storage)) {
     trial.cluster.disk(StorageId{node.index}).conditions = {};
   }
+}
+
+/// The leader dies before it writes another page. It is expected to fail.
+TEST_P(Scenario, ASavedRecordHoldsUpNoStopAfterATakeoverBesideAFullDisk) {
+  Config config = small_config({.readouts = 1});
+  config.detector.channels = 60;
+  Trial& trial = begin(config);
+  constexpr StorageId full{2};
+  trial.faults.trouble_disk(full, Faults::DiskTrouble::full, 1h);
+  trial.cluster.disk(full).conditions.capacity += 256U << 10;  // For pages.
+  trial.run_for(1s);
+  const Attempt& attempt = trial.submit(decision(AllModules{}, 0s, 1s));
+  ASSERT_TRUE(trial.loop.run_until([&] { return attempt.complete.has_value(); }));
+  trial.faults.crash(trial.leader(), 1h);
+  trial.faults.crash(trial.node(Role::storage, 0), 1h);
+  trial.command(SetPhase{RunNumber{1}, RunPhase::stopped});
+  trial.run_for(8s);
+  EXPECT_EQ(trial.ledger.state().phase, RunPhase::stopped);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.answers.open_commands(), 0) << "bug 281: the stop waits",
+                          "bug 281");
 }
 
 }  // namespace
