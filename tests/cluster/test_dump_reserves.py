@@ -1,11 +1,14 @@
 """What is set aside for an accepted dump stays its own."""
 
+import contextlib
+
 from checker.detector import SECOND, Detector
 from harness import blobs
 from harness.client import decision, window
 from harness.disks import SmallDisk
 from harness.histories import SMALL
-from harness.waiting import now, sleep_until
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually, now, sleep_until, within
 from test_dump_faults import accepted, dump
 
 
@@ -37,6 +40,26 @@ def test_another_program_leaves_a_dump_its_room(configured, cleanup):
         sleep_until(now() + SECOND // 5)
     (outcome,) = client.finish()
     assert outcome.last["complete"]
+
+
+@open_bug(1280, "a waiting dump's room is given to later triggers")
+def test_a_dump_keeps_its_room_while_it_waits_for_a_readout_node(running):
+    detector = Detector(modules=2, channels=1, sample_period_ns=20_000, buffer_s=1)
+    cluster = running(detector=detector, readouts=2, builders=1, settings={"detector.hold_s": 1})
+
+    def has_its_room():
+        kept = 0
+        for file in cluster.folder("storage-0").glob("blobs/ballast-promised*"):
+            with contextlib.suppress(FileNotFoundError):
+                kept += file.stat().st_size
+        return kept > 10_000_000
+
+    accepted(cluster, decision("sn", after=200 * SECOND, modules=[1], dump=True))
+    eventually(has_its_room, "the allocation")
+    cluster.pause("readout-1")
+    eventually(lambda: "readout_awaited" in cluster.status()["alarm_kinds"], "the wait")
+    with known_bug():
+        assert not within(cluster.allow(20), lambda: not has_its_room())
 
 
 def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):

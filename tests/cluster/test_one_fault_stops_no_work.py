@@ -8,7 +8,6 @@ from harness import blobs
 from harness.client import decision
 from harness.disks import SmallDisk
 from harness.histories import SMALL, STORAGE, save
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
 from harness.waiting import eventually, now, sleep_until
