@@ -108,9 +108,12 @@ bool has_match(Reader& reader, RunNumber number, RecordQuery query) {
 }  // namespace
 
 RangeSet<RunNumber> runs_between(Reader& reader, RunNumber earlier, RunNumber later) {
-  const std::optional<PageHeader> page =
-      earlier != RunNumber{} && later > earlier + 1 ? first_page_of(reader, later) : std::nullopt;
-  return page ? RangeSet<RunNumber>{{{earlier + 1, later}}} - page->state.skipped : RangeSet<RunNumber>();
+  if (earlier == RunNumber{} || later <= earlier + 1) {
+    return {};
+  }
+  const Result<Head> head =
+      reader.find_run(later).and_then([&](const RunInfo& run) { return reader.head_for(run); });
+  return RangeSet<RunNumber>{{{earlier + 1, later}}} - (head ? head->state.skipped : RangeSet<RunNumber>());
 }
 
 Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery& query) {

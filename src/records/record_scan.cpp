@@ -176,6 +176,7 @@ void RecordScan::continue_to(const BlobRef& head) {
   looked_up_through_ = searched_through_ = {};
   run_.head = head;
   dumps_.reset();
+  gap_search_.reset();
   for (; !awaited_.empty(); awaited_.pop_back()) {
     held_bytes_ += footprint(awaited_.back());
     held_.push_front(std::move(awaited_.back()));
@@ -238,6 +239,29 @@ bool RecordScan::search_dumps() {
   return true;
 }
 
+/// A release frees the manifests too.
+bool RecordScan::lacks_gaps(const Record& record) const {
+  return record.dump && record.dump->has_more_gaps && !run_.released &&
+         record.accepted.trigger != has_all_gaps_;
+}
+
+bool RecordScan::search_gaps() {
+  Record& dump = held_.front();
+  std::optional<Result<std::vector<Gap>>> gaps =
+      (gap_search_ ? *gap_search_ : gap_search_.emplace(blobs_, run_.settings.detector, dump)).poll();
+  if (!gaps) {
+    return false;
+  }
+  gap_search_.reset();
+  has_all_gaps_ = dump.accepted.trigger;
+  if (*gaps) {
+    give_record(dump, std::move(**gaps), dump.dump);
+  } else {
+    error_ = gaps->error();
+  }
+  return true;
+}
+
 bool RecordScan::is_turn_of_recovered() const {
   return !recovered_.empty() && (held_.empty() ? accepted_scan_->finished()
                                                : recovered_.begin()->first <= held_.front().accepted.trigger);
@@ -283,6 +307,10 @@ std::optional<Record> RecordScan::next() {
       }
     } else if (is_turn_of_recovered()) {
       hold_first_recovered();
+    } else if (is_first_settled() && lacks_gaps(held_.front())) {
+      if (!search_gaps()) {
+        break;
+      }
     } else if (is_first_settled()) {
       held_.front().lost = is_lost(held_.front());
       held_bytes_ -= footprint(held_.front());

@@ -6,6 +6,7 @@
 
 #include "format/trigger_messages.h"
 #include "log/gap_collector.h"
+#include "records/dump_gap_search.h"
 #include "records/dump_search.h"
 #include "records/losses.h"
 #include "records/record.h"
@@ -81,6 +82,9 @@ class RecordScan {
   bool needs_dump_search() const;
   /// False if it has to wait.
   bool search_dumps();
+  bool lacks_gaps(const Record& record) const;
+  /// Of the first held record. False if it has to wait.
+  bool search_gaps();
   bool is_turn_of_recovered() const;
   void hold_first_recovered();
   bool is_wanted(const Accepted& accepted);
@@ -117,6 +121,8 @@ class RecordScan {
   std::optional<DumpSearch> dumps_;        ///< Only once the log by itself has left a doubt under this head.
   TriggerId searched_through_;             ///< A held dump up to this one has got what that has found.
   std::map<TriggerId, Record> recovered_;  ///< Dumps among the unseen, until it is their turn to be held.
+  std::optional<DumpGapSearch> gap_search_;
+  TriggerId has_all_gaps_;  ///< The last dump that has had that search.
   std::vector<Record> awaited_;
   RangeSet<uint64_t> passed_dumps_;
   std::deque<Record> held_;

@@ -311,6 +311,27 @@ TEST_F(DumpTest, AFollowerPassesOverADumpAndGivesItOnceItIsSaved) {
   EXPECT_TRUE(scan.status());
 }
 
+TEST_F(DumpTest, AScanGivesTheGapsThatOnlyTheManifestsList) {
+  const std::vector<Gap> gaps{
+      {LinkId{0}, samples(5, 8)}, {LinkId{1}, samples(35, 55)}, {LinkId{7}, samples(90, 91)}};
+  const Record whole = write_dump(100, 10, gaps);
+  DumpSaved entry{.accepted = whole.accepted,
+                  .run = {{settings}, PageNumber{1}},
+                  .manifests = whole.dump->manifests,
+                  .has_more_gaps = true};
+  Saved shortened = saved(whole.number());
+  shortened.missing = {gaps.front()};
+  write({.accepted = {whole.accepted}});
+  write({.events = {{run, {}, std::move(entry)}}, .saved = {shortened}});
+
+  RecordQuery query;
+  query.excerpt.links.add({LinkId{0}, LinkId{1}});
+  RecordScan scan(blobs, info(), query);
+  const std::vector<Record> found = drain(scan);
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_TRUE(found.front().missing == gaps);
+}
+
 TEST_F(DumpTest, ADumpIsFoundWithoutThePageThatAcceptedItWhereverItHasGot) {
   blobs.lost = {write_triggers()};
   const auto expect_found = [&](Unsaved unsaved) {
