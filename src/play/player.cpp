@@ -1,5 +1,6 @@
 #include "play/player.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -276,7 +277,11 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
   PLUCK_TRY(counts);
   if ((*source)->finished()) {
     PLUCK_TRY(input.check_has_not_grown());
-    PLUCK_TRY(input.check_has_not_changed(**source));
+  }
+  if (const Result<> same = input.check_has_not_changed(**source); !same) {
+    // Otherwise the counts make it fail, and have more to tell.
+    PLUCK_TRY(counts->invalid == 0 ? same : Result<>());
+    spdlog::warn("{}", same.error().message);
   }
   return counts;
 }
