@@ -64,8 +64,12 @@ TEST_F(Surplus, LeavesPartnersThatWatchEachOther) {
 TEST_F(Surplus, StaysWhileOneOfTheReturnedCopiesIsBad) {
   *find_on_disk(0, blobs[packs / 2]) ^= std::byte{1};
   disks[0].conditions.read_only = true;
+  disks[2].on_remove = [pack = blobs[packs / 2].bytes](const std::string& file,
+                                                       const SimDisk::Contents& contents) {
+    EXPECT_TRUE(std::ranges::search(contents.bytes, pack.view()).empty()) << file;
+  };
   start(0);
-  EXPECT_FALSE(within(25s, [&] { return find_on_disk(2, blobs[packs / 2]) == nullptr; }));
+  loop.run_for(2min);
 }
 
 TEST_F(Surplus, StaysIfTheReturnedNodeIsRetired) {
