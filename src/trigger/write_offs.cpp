@@ -65,9 +65,11 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now, bool was_dump_r
   if (was_dump_refused && (is_all_freed || state.dumps.open.size() >= max_open_dumps)) {
     return "the waiting dumps left no room for a new one";
   }
-  // What is set aside for a dump is for the nodes that answer, so no write-off would free it.
-  const bool is_only_set_aside = !state.dumps.open.empty() &&
-                                 context_.blobs.free_bytes() > least_free_bytes + 2 * state.last_record_bytes;
+  // No write-off would free what a dump has set aside for the nodes that answer.
+  const bool is_only_set_aside =
+      !state.dumps.open.empty() && context_.blobs.free_bytes() > least_free_bytes +
+                                                                     2 * state.last_record_bytes +
+                                                                     parts_.dumps.bytes_for_awaited();
   const bool lacks_room =
       !is_only_set_aside && is_all_freed && parts_.admission.busy_everywhere() == DeadCause::storage;
   const bool is_short =

@@ -7,7 +7,6 @@ from harness import blobs
 from harness.client import decision, window
 from harness.disks import SmallDisk
 from harness.histories import SMALL
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until, within
 from test_dump_faults import accepted, dump
 
@@ -42,7 +41,6 @@ def test_another_program_leaves_a_dump_its_room(configured, cleanup):
     assert outcome.last["complete"]
 
 
-@open_bug(1280, "a waiting dump's room is given to later triggers")
 def test_a_dump_keeps_its_room_while_it_waits_for_a_readout_node(running):
     detector = Detector(modules=2, channels=1, sample_period_ns=20_000, buffer_s=1)
     cluster = running(detector=detector, readouts=2, builders=1, settings={"detector.hold_s": 1})
@@ -58,8 +56,7 @@ def test_a_dump_keeps_its_room_while_it_waits_for_a_readout_node(running):
     eventually(has_its_room, "the allocation")
     cluster.pause("readout-1")
     eventually(lambda: "readout_awaited" in cluster.status()["alarm_kinds"], "the wait")
-    with known_bug():
-        assert not within(cluster.allow(20), lambda: not has_its_room())
+    assert not within(3, lambda: not has_its_room())
 
 
 def test_pages_do_not_grow_with_the_hits_of_open_dumps(running):

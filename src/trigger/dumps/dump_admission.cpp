@@ -39,12 +39,29 @@ void DumpAdmission::review() {
   if (context_.world.now() >= next_look_) {
     look_at_disks();
   }
-  disks_.set_aside(
-      book_.volumes().empty() ? 0 : DumpCapacity{.config = context_.config, .owed = owed()}.owed_bytes());
+  const auto owed_bytes = [this](bool with_awaited) {
+    return book_.volumes().empty()
+               ? 0
+               : DumpCapacity{.config = context_.config, .owed = owed(with_awaited)}.owed_bytes();
+  };
+  const uint64_t for_writers = owed_bytes(false);
+  const uint64_t awaited = owed_bytes(true) - for_writers;
+  for_awaited_ = awaited == 0 ? 0 : std::min(awaited, most_for_awaited());
+  disks_.set_aside(for_writers + for_awaited_);
 }
 
-/// A node that has long been silent will most likely write no more.
-std::vector<WriterLoad> DumpAdmission::owed() const {
+/// Awaited nodes may never return, and their disks may have gone with them. So data taking keeps half of
+/// those that are left.
+uint64_t DumpAdmission::most_for_awaited() const {
+  std::vector<NodeRoom> if_empty;
+  if_empty.reserve(rooms_.size());
+  for (const PackRoom& room : rooms_) {
+    if_empty.push_back({room.domain, room.answers ? room.capacity : 0});
+  }
+  return assured_room(if_empty) / 2;
+}
+
+std::vector<WriterLoad> DumpAdmission::owed(bool with_awaited) const {
   std::vector<WriterLoad> loads(log_.state().readout.nodes);
   for (const auto& [id, volume] : book_.volumes()) {
     for (const ShareBook::Share& share : volume.shares) {
@@ -54,7 +71,8 @@ std::vector<WriterLoad> DumpAdmission::owed() const {
       const uint64_t written = std::min(std::max(report.written_bytes, gone) - gone, share.plan.room);
       const double single = static_cast<double>(report.written_bytes - report.copied_bytes) /
                             static_cast<double>(std::max<uint64_t>(report.written_bytes, 1));
-      const uint64_t unwritten = share.is_awaited || share.is_given_up ? 0 : share.plan.room - written;
+      const uint64_t unwritten =
+          (share.is_awaited && !with_awaited) || share.is_given_up ? 0 : share.plan.room - written;
       WriterLoad& load = loads[share.plan.order.share.readout % loads.size()];
       load.unwritten += unwritten;
       load.uncopied += unwritten + static_cast<uint64_t>(single * static_cast<double>(written));
@@ -68,7 +86,7 @@ DumpCapacity DumpAdmission::capacity() const {
                         .places = places_,
                         .owed = owed(),
                         .rooms = rooms_,
-                        .assured_bytes = disks_.unpromised_bytes()};
+                        .assured_bytes = std::max(disks_.unpromised_bytes(), for_awaited_) - for_awaited_};
   for (uint32_t writer = 0; writer < capacity.owed.size(); ++writer) {
     capacity.speeds.push_back(book_.lines().speed(writer));
   }

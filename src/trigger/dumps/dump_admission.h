@@ -22,10 +22,13 @@ class DumpAdmission {
   /// Call it after each new dump, and many times a second.
   void review();
   std::optional<DumpRoom> room() const;
+  /// Of the room that is set aside.
+  uint64_t bytes_for_awaited() const { return for_awaited_; }
 
  private:
   void look_at_disks();
-  std::vector<WriterLoad> owed() const;
+  std::vector<WriterLoad> owed(bool with_awaited = false) const;
+  uint64_t most_for_awaited() const;
   DumpCapacity capacity() const;
   DumpDemand demand_of(OpenDump dump, DetectorTime now, bool may_share) const;
 
@@ -37,6 +40,7 @@ class DumpAdmission {
   std::vector<PackRoom> rooms_;  ///< As when storage last answered.
   std::vector<DumpPlace> places_;
   std::vector<StorageId> placed_without_;  ///< The retired nodes.
+  uint64_t for_awaited_ = 0;
   Instant next_look_{};
 };
 

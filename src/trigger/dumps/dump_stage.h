@@ -54,6 +54,7 @@ class DumpStage {
   Instant step(Instant now) { return now < due_ ? due_ : review(); }
 
   Waiting waiting() const;
+  uint64_t bytes_for_awaited() const { return admission_.bytes_for_awaited(); }
   /// Whether a dump has been `busy` since the last call, while only waiting ones were open.
   bool take_was_crowded_out() { return std::exchange(was_crowded_out_, false); }
   void describe(TriggerStatus& status) const;

@@ -41,6 +41,30 @@ TEST_P(Scenario, AnAcceptedDumpIsSavedWholeOnDisksThatSomethingElseHasFilled) {
   EXPECT_THAT(gaps_of(answered(attempt, 60s)), testing::IsEmpty());
 }
 
+TEST_P(Scenario, OnTightDisksADumpKeepsItsRoomWhileItWaitsForAReadoutNode) {
+  Config config = tight_config(2);
+  config.detector.channels = 90;
+  Trial& trial = begin(config);
+  Decision dump = decision(module(0), 2s, 1s);
+  dump.dump = true;
+  const Attempt& attempt = accepted(trial.submit(dump));
+  trial.faults.pause(trial.node(Role::readout, 0).id, 1h);
+  trial.run_for(10s);
+  for (const Duration length : {500ms, 20ms}) {
+    while (!answered(trial.submit(decision(module(3), 0s, length))).refusal && trial.findings.all().empty()) {
+      trial.run_for(length);
+    }
+  }
+  EXPECT_TRUE(attempt.is_open());
+  // A node keeps back an eighth, and packs get at most half of that.
+  EXPECT_LE(trial.cluster.disk(StorageId{0}).used_bytes() +
+                config.detector.module_bytes(config.detector.samples_in(dump.window())),
+            config.storage_quota_bytes / 16 * 15);
+  trial.faults.heal();
+  EXPECT_THAT(gaps_of(attempt), testing::IsEmpty());
+  require_all_to_fit(trial);
+}
+
 TEST_P(Scenario, OnTightDisksTheHitsOfDecisionsFitAfterAStall) {
   Trial& trial = begin();
   for (const Node& node : trial.config.nodes_of(Role::storage)) {
