@@ -65,6 +65,17 @@ Result<std::optional<std::string>> configuration_in(Client& client, const RunInf
   return text;
 }
 
+/// A dump's volume may begin in a later run. Nothing if the log no longer has a page of the run itself.
+Result<std::optional<std::string>> configuration_of(Client& client, const RunInfo& run, const Page& first) {
+  const Result<Page> own =
+      first.header.state.run == run.number
+          ? first
+          : first_page(client, run, run.first_page, [](const PageHeader&) { return true; });
+  PLUCK_TRY(own);
+  const LogState& state = own->header.state;
+  return state.run == run.number ? configuration_in(client, run, state.configured_page) : std::nullopt;
+}
+
 struct RunEnd {
   Page closing;
   Page last;  ///< A few events may follow the stop.
@@ -105,7 +116,7 @@ Result<VolumeManifest> begin_manifest(Client& client, const RunInfo& run, uint32
   PLUCK_TRY(first);
   const Result<PageNumber> begin = number == 1 ? first_idle_page_before(client, first->header) : opened_in;
   PLUCK_TRY(begin);
-  const auto configuration = configuration_in(client, run, first->header.state.configured_page);
+  const auto configuration = configuration_of(client, run, *first);
   PLUCK_TRY(configuration);
   return VolumeManifest{.name = {.run = run.number, .number = number},
                         .run = run,

@@ -57,7 +57,8 @@ void print_text(const ArchiveReport& report) {
     fmt::print("The storage nodes {} its samples.\n", report.was_freed ? "had already freed" : "now free");
   }
   if (report.log_waits_for) {
-    fmt::print("They keep its log until run {} is archived too.\n", *report.log_waits_for);
+    fmt::print("They keep its log until run {} is archived too, or another has started.\n",
+               *report.log_waits_for);
   }
 }
 

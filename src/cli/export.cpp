@@ -97,6 +97,9 @@ Result<> release_command(const Config& config, const RunOptions& run, ReleaseOpt
                                          {"released", report->was_released || !options.dry_run},
                                          {"records_checked", report->checked.records}};
     fmt::print("{}\n", summary.dump());
+  } else if (report->was_skipped) {
+    fmt::print("A salvage skipped run {}, so it has no records to compare. {}\n", run.run,
+               options.dry_run ? "Its samples can be deleted." : "The storage nodes now delete its samples.");
   } else if (report->was_released) {
     fmt::print("Run {} was released or archived before. The copies were not checked.\n", run.run);
   } else {

@@ -5,6 +5,7 @@
 
 #include "client/archived_summary.h"
 #include "log/archive_places.h"
+#include "log/freed_pages.h"
 #include "log/volumes.h"
 #include "recall/run_volumes.h"
 
@@ -72,7 +73,10 @@ class RunLister {
 
   using Visit = std::function<void(const Page&, const PageBody&)>;
   Result<> read(LogScan::Wanted wanted, const Visit& visit, OnHole on_hole = [](const Hole& /*hole*/) {}) {
-    return reader_.read_pages(log_, head_.state.first_page, std::move(wanted), visit, std::move(on_hole));
+    const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& pages) {
+      return !head_.state.freed_stretches.contains(pages.pages.end - 1) && wanted(pages);
+    };
+    return reader_.read_pages(log_, head_.state.first_page, unless_freed, visit, std::move(on_hole));
   }
 
   Run* find(RunNumber run) {
@@ -209,8 +213,9 @@ class RunLister {
   }
 
   void recall(const ArchivedRun& kept) {
-    if (Run* run = find(kept.run);
-        run != nullptr && run->first_page.value_or(PageNumber{}) < head_.state.first_page) {
+    const LogState& state = head_.state;
+    const PageNumber whole = is_wholly_archived(state, kept.run) ? whole_from(state) : state.first_page;
+    if (Run* run = find(kept.run); run != nullptr && run->first_page.value_or(PageNumber{}) < whole) {
       run->is_recalled = true;
       RunSummary& summary = run->summary;
       summary.started_at = kept.started_at;
@@ -258,7 +263,7 @@ class RunLister {
     summary.is_cut_short = state.cut_short.contains(summary.run);
     if (!summary.started_at || !summary.saved || (!summary.stopped_at && !is_open(phase))) {
       summary.lacks =
-          summary.samples != stored && state.first_page > PageNumber{}
+          summary.samples != stored && whole_from(state) > PageNumber{}
               ? "the log no longer has its start, its end or its counts; `pluck runs --archive` may"
               : "the log has lost the pages that tell its start, its end or its counts";
     }
@@ -310,7 +315,7 @@ Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs,
       head = client.readable_head().value_or(as_of);
     }
     const bool was_freed = head->state.first_page != as_of.state.first_page;
-    if (!summaries && was_freed) {
+    if ((!summaries && was_freed) || !(head->state.freed_stretches - as_of.state.freed_stretches).empty()) {
       continue;
     }
     PLUCK_TRY(summaries);

@@ -226,6 +226,15 @@ Result<Checked> check_copies(const Config& config, const ReleaseOptions& options
 Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& options) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
+  if (options.accept_losses) {
+    const Result<Head> now = (*client)->head();
+    PLUCK_TRY(now);
+    if (now->state.skipped.contains(options.run)) {
+      const RunInfo run{.number = options.run, .lineage = now->state.lineage, .head_place = now->place};
+      PLUCK_TRY(options.dry_run ? Result<>() : give_up_what_is_back(config, **client, run));
+      return ReleaseReport{.was_skipped = true};
+    }
+  }
   const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   const Result<Head> head = (*client)->head();

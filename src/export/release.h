@@ -29,6 +29,7 @@ struct ReleaseOptions {
 
 struct ReleaseReport {
   bool was_released = false;  ///< Already, so that nothing was checked.
+  bool was_skipped = false;   ///< By a salvage, so that it has no records and no copies.
   Progress checked;           ///< In each copy.
 };
 

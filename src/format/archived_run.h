@@ -8,6 +8,7 @@
 
 #include "core/range.h"
 #include "core/units.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -35,6 +36,9 @@ struct ArchivedLog {
   /// Those that may go. A page that is lost is among them only by an operator's word.
   RangeSet<PageNumber> pages;
   std::optional<ArchivedRun> ended;  ///< The run, if it ended in them.
+
+  Since<5> version_5;
+  RangeSet<PageNumber> given_up;  ///< Those of `pages` that are lost.
 };
 
 }  // namespace pluck

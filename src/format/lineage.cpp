@@ -100,6 +100,11 @@ RunId Lineage::id_of(RunNumber run) const {
   return {};
 }
 
+bool Lineage::has_given_up(RunNumber run, RunId id) const {
+  return std::ranges::any_of(
+      given_up, [&](const LogPosition& head) { return RunId{derive(head.era, run.value)} == id; });
+}
+
 Lineage Lineage::recent() const {
   return {.cluster = cluster,
           .eras = latest_of(eras),

@@ -82,6 +82,8 @@ struct Lineage {
   std::optional<std::string> objection_to(const LogPosition& position) const;
   /// 0 if the run is older than the eras that a page lists.
   RunId id_of(RunNumber run) const;
+  /// Whether an era that was given up would have started the run under this identity.
+  bool has_given_up(RunNumber run, RunId id) const;
   /// The part that a page lists.
   Lineage recent() const;
 

@@ -336,6 +336,8 @@ struct DumpLog {
   /// The latest page whose state has all hits of the open dumps, or 0 if none has many. Others leave them
   /// out.
   PageNumber hits_page;
+  /// Whether the first volume has the number first_dump_volume. Version 4 left that one out.
+  bool uses_first_number = false;
 };
 
 /// A readout node that is silent, or fails to deliver. See trigger/peers/readout_promises.h.
@@ -406,6 +408,8 @@ struct LogState {
   /// later one (S9).
   std::optional<LogPlace> deletions_need;
   std::vector<AbsentReadout> absent_readouts;  ///< Ascending.
+  /// Pages beyond `first_page` that are only in the archive: see trigger/log_stretches.h.
+  RangeSet<PageNumber> freed_stretches;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

@@ -37,6 +37,7 @@ struct StorageOrders {
   std::optional<LogPlace> deletions_need;
   RangeSet<RunNumber> skipped;
   std::vector<StorageId> draining;  ///< Those of `retired` that may still have the only copies.
+  RangeSet<PageNumber> freed_stretches;
 
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
@@ -47,7 +48,7 @@ struct StorageOrders {
                                             other.is_ending, other.lineage, other.released, other.retired,
                                             other.freed, other.first_page) &&
            deletions_need == other.deletions_need && skipped == other.skipped && draining == other.draining &&
-           (!is_ending || as_of == other.as_of);
+           freed_stretches == other.freed_stretches && (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
@@ -60,7 +61,9 @@ struct StorageOrders {
     return lineage.id_of(run) == id || lineage.id_of(run) == RunId{};
   }
   bool has_accepted_loss(VolumeId volume, RunId id) const {
-    return freed.accepted.contains(volume) && means(run_of(volume), id);
+    const RunNumber run = run_of(volume);
+    return freed.accepted.contains(volume) &&
+           (means(run, id) || (skipped.contains(run) && lineage.has_given_up(run, id)));
   }
   /// All packs of the volume, whenever they turn up.
   bool frees(VolumeId volume, RunId id) const {

@@ -77,6 +77,8 @@ struct FreedPacks {
   /// node deletes only files of `last_accepted`'s run, and only those that it had before that command (S9).
   RangeSet<VolumeId> accepted;
   AcceptedLoss last_accepted;
+  /// The log pages among those losses, and perhaps others between them. No order frees them (S10).
+  RangeSet<PageNumber> given_up_pages;
 
   bool has_all_of(VolumeId volume) const { return volumes.contains(volume) && !lossy.contains(volume); }
   bool has(VolumeId volume, const BlobId& pack) const {

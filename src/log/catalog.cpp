@@ -123,4 +123,16 @@ std::vector<CatalogEntry> catalog_after(const BlobRef& page, const PageHeader& h
   return catalog;
 }
 
+/// Pages count from 1, so an entry ends at a multiple of its length.
+RangeSet<PageNumber> pages_that_lead_to(PageNumber page, PageNumber end) {
+  RangeSet<PageNumber> pages;
+  for (uint64_t length = fan_out; length < end.value; length *= fan_out) {
+    const PageNumber last{(page.value + length - 1) / length * length};
+    if (last > page && last < end) {
+      pages.add({last, last + 1});
+    }
+  }
+  return pages;
+}
+
 }  // namespace pluck

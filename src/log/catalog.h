@@ -17,4 +17,7 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
 /// The catalog for the successor of the page that has this name and header.
 std::vector<CatalogEntry> catalog_after(const BlobRef& page, const PageHeader& header);
 
+/// The pages before `end` through whose catalogs a later head leads to this one.
+RangeSet<PageNumber> pages_that_lead_to(PageNumber page, PageNumber end);
+
 }  // namespace pluck

@@ -69,7 +69,11 @@ std::optional<uint32_t> volume_to_join(const LogState& state, const OpenDump& du
 void open_dump(LogState& state, OpenDump dump) {
   PLUCK_CHECK(state.dumps.open.size() < max_open_dumps);
   const std::optional<uint32_t> shared = volume_to_join(state, dump);
-  dump.volume = shared ? *shared : first_dump_volume + ++state.dumps.volumes;
+  if (state.dumps.volumes == 0) {
+    state.dumps.uses_first_number = state.version >= decltype(state.dumps.version_5)::added_in;
+  }
+  dump.volume = shared.value_or(dump_numbers(state.dumps).end);
+  state.dumps.volumes += shared ? 0 : 1;
   // The volume's blobs are named by it, and the lineage forgets it after max_eras.
   for (const OpenDump& other : state.dumps.open) {
     if (volume_of(other) == volume_of(dump)) {

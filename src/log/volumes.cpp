@@ -49,7 +49,7 @@ RangeSet<VolumeId> unarchived_dumps(const LogState& state) {
 
 /// Version 4 called all dumps of an uncut run archived along with it, even those that a lost page had hidden.
 bool has_dumps_archived_unseen(const VolumeLog& volumes, RunNumber run) {
-  const VolumeId unused = dump_volumes_of(run).begin;
+  const VolumeId unused = dump_volumes_of(run).end - 1;
   return volumes.archived.contains(unused) && !volumes.freeable.has_all_of(unused);
 }
 
@@ -125,6 +125,7 @@ void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {
 void repeat_accepted_losses(VolumeLog& volumes) {
   volumes.freed.accepted = volumes.freeable.accepted;
   volumes.freed.last_accepted = volumes.freeable.last_accepted;
+  volumes.freed.given_up_pages = volumes.freeable.given_up_pages;
 }
 
 /// No record names a pack with one of these numbers. A deposed leader may have had some stored.
@@ -248,10 +249,14 @@ bool has_unlisted_dumps(const LogState& state, RunNumber run) {
          !state.volumes.freeable.volumes.contains(volume_id(run, 1));
 }
 
+Range<uint32_t> dump_numbers(const DumpLog& dumps) {
+  const uint32_t first = first_dump_volume + (dumps.uses_first_number ? 0 : 1);
+  return {first, first + dumps.volumes};
+}
+
 bool is_unlisted(const LogState& state, VolumeId dumps) {
   const RunNumber run = run_of(dumps);
-  return has_unlisted_dumps(state, run) && number_of(dumps) > first_dump_volume &&
-         number_of(dumps) - first_dump_volume <= state.dumps.volumes &&
+  return has_unlisted_dumps(state, run) && dump_numbers(state.dumps).contains(number_of(dumps)) &&
          !unarchived_dumps(state).contains(dumps) &&
          (!state.volumes.archived.contains(dumps) || has_dumps_archived_unseen(state.volumes, run));
 }
@@ -401,6 +406,15 @@ void note_loss_accepted(LogState& state, RunNumber run) {
   freeable.accepted.add(RangeSet<VolumeId>{{volumes_of(run)}} - (freeable.volumes - freeable.lossy));
   freeable.last_accepted = {run, state.commands.count};
   repeat_accepted_losses(state.volumes);
+}
+
+void note_archived_pages(LogState& state, const ArchivedLog& archived) {
+  RangeSet<PageNumber>& given_up = state.volumes.freeable.given_up_pages;
+  given_up = given_up - (archived.pages - archived.given_up);
+  given_up.add(archived.given_up - state.archived_pages);
+  given_up.coarsen(max_lost_ranges);
+  repeat_accepted_losses(state.volumes);
+  state.archived_pages.add(archived.pages);
 }
 
 bool has_accepted_loss(const LogState& state, RunNumber run) {

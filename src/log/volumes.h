@@ -33,6 +33,8 @@ RangeSet<RunNumber> uncut_runs(const LogState& state);
 /// Whether the run may have dumps that were saved before it was cut, and that no report has named yet. They
 /// are archived along with its first volume.
 bool has_unlisted_dumps(const LogState& state, RunNumber run);
+/// The numbers of all volumes of dumps so far.
+Range<uint32_t> dump_numbers(const DumpLog& dumps);
 /// Whether the volume of a saved dump is one of those.
 bool is_unlisted(const LogState& state, VolumeId dumps);
 /// The lowest page that a waiting or unsettled volume has. One that accepts a dump counts until that is
@@ -63,6 +65,8 @@ Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool arch
 void note_released(LogState& state, RunNumber run, bool is_archived);
 /// Before that, if the copies lack something. It may be repeated, for what has come back since.
 void note_loss_accepted(LogState& state, RunNumber run);
+/// A page that was given up is spared until a report names it as verified.
+void note_archived_pages(LogState& state, const ArchivedLog& archived);
 bool has_accepted_loss(const LogState& state, RunNumber run);
 /// Which those are is known only once the run's last volume is archived, and each of its dumps is named or
 /// given up.

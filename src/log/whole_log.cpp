@@ -1,5 +1,7 @@
 #include "log/whole_log.h"
 
+#include "log/freed_pages.h"
+
 namespace pluck {
 
 void PageArchive::get(const LogState& /*state*/, const BlobRef& /*page*/, PageNumber /*number*/,
@@ -22,6 +24,11 @@ bool PageArchive::step() {
     work();
   }
   return !due.empty();
+}
+
+bool WholeLog::is_freed(PageNumber page) const {
+  return page != PageNumber{} && freed_pages(committed_).contains(page) &&
+         !committed_.volumes.freed.given_up_pages.contains(page);
 }
 
 LogState WholeLog::state_with_all_eras() const {

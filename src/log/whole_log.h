@@ -28,7 +28,7 @@ class PageArchive {
   std::vector<std::function<void()>> due_;
 };
 
-/// The log with its freed prefix. A freed page that the archive does not give counts as lost, so nobody waits
+/// The log with its freed pages. A freed page that the archive does not give counts as lost, so nobody waits
 /// for a folder that this host may never see.
 class WholeLog final : public BlobSource {
  public:
@@ -49,7 +49,7 @@ class WholeLog final : public BlobSource {
   }
 
  private:
-  bool is_freed(PageNumber page) const { return page != PageNumber{} && page < committed_.first_page; }
+  bool is_freed(PageNumber page) const;
   LogState state_with_all_eras() const;
   void get_archived(const BlobRef& ref, PageNumber number, const Error& otherwise, PageCallback done);
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "log/freed_pages.h"
 #include "recall/forgotten_volumes.h"
 #include "recall/run_blobs.h"
 
@@ -46,19 +47,17 @@ class ShelvesOfHistory {
   ShelvesOfHistory(Shelves& shelves, const ArchivedHistory& history)
       : shelves_(shelves), state_(history.state), runs_(history.runs.at(shelves.folder())) {}
 
-  /// The last run that begins by the page, and the one before, whose last pages it may share.
-  RunsInFolder runs_with(PageNumber page) {
+  /// The runs that begin by the page, latest first. Any of them may have it, since a run's volumes go on
+  /// until its last record is saved.
+  auto runs_with(PageNumber page) {
     const std::optional<size_t> last =
         last_begun_by(page, runs_.size(), [this](size_t place) { return of(runs_[place]).first_page(); });
-    if (!last) {
-      return {};
-    }
-    return *last == 0 ? RunsInFolder{runs_[0]} : RunsInFolder{runs_[*last], runs_[*last - 1]};
+    return std::span(runs_).first(last ? *last + 1 : 0) | std::views::reverse;
   }
 
   VolumeShelf& of(RunNumber run) {
     std::shared_ptr<const RunPlace> place = shelves_.last_place_of(run);
-    if (!place || place->first_page != state_.first_page || place->as_of != state_.lineage.position({}) ||
+    if (!place || place->freed != freed_pages(state_) || place->as_of != state_.lineage.position({}) ||
         place->known_eras != state_.lineage.eras.size()) {
       place = place_in_history(state_, run);
     }
@@ -99,8 +98,19 @@ class FolderPages final : public PageArchive {
     follow(state);
     const auto find = [history = history_, end](Shelves& shelves) -> Result<std::optional<Page>> {
       ShelvesOfHistory all(shelves, *history);
-      const RunsInFolder runs = all.runs_with(end - 1);
-      return runs.empty() ? std::nullopt : all.of(runs.front()).newest_page({{}, end});
+      std::optional<Page> newest;
+      for (Range<PageNumber> later{{}, end}; const RunNumber run : all.runs_with(end - 1)) {
+        Result<std::optional<Page>> found = all.of(run).newest_page(later);
+        PLUCK_TRY(newest ? Result<>() : found.map([](const auto& /*page*/) {}));
+        if (std::optional<Page> page = std::move(found).value_or(std::nullopt)) {
+          later.begin = page->header.number + 1;
+          newest = std::move(page);
+        }
+        if (later.empty()) {
+          break;
+        }
+      }
+      return newest;
     };
     find_newest_page(threads_, history_->folders, patience, find, std::move(done));
   }
@@ -117,7 +127,7 @@ class FolderPages final : public PageArchive {
  private:
   void follow(const LogState& state) {
     const auto archive_of = [](const LogState& of) {
-      return std::tie(of.first_page, of.archives, of.lineage);
+      return std::tie(of.first_page, of.freed_stretches, of.archives, of.lineage);
     };
     if (!history_ || archive_of(history_->state) != archive_of(state)) {
       history_ = std::make_shared<ArchivedHistory>(state);

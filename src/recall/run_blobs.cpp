@@ -62,6 +62,21 @@ void RunBlobs::note_head(const BlobId& head, PageNumber number) {
   }
 }
 
+void RunBlobs::pass_over(RangeSet<PageNumber> pages, const BlobRef& head, PageNumber number) {
+  passed_over_ = std::move(pages);
+  later_head_ = {head, number};
+}
+
+bool RunBlobs::turn_to_later_head(const Held& search) {
+  if (!search->done || !passed_over_.contains(search->number) || search->number >= later_head_.second) {
+    return false;
+  }
+  const auto& [head, number] = later_head_;
+  begin_with_nodes(std::make_shared<Search>(
+      Search{head, Read::whole(head), number, number, std::exchange(search->done, nullptr)}));
+  return true;
+}
+
 void RunBlobs::hold_slow_reads(Instant now) {
   if (now < next_review_) {
     return;
@@ -70,7 +85,8 @@ void RunBlobs::hold_slow_reads(Instant now) {
   for (const std::weak_ptr<Search>& slow : std::exchange(at_nodes_before_, std::exchange(at_nodes_, {}))) {
     if (!slow.expired()) {
       held_.emplace_back([this, slow] {
-        if (const Held search = slow.lock(); search && search->done && archive_) {
+        if (const Held search = slow.lock();
+            search && !turn_to_later_head(search) && search->done && archive_) {
           ask_folders(search, false, [](const Error& /*error*/) {});
         }
       });
@@ -117,6 +133,9 @@ void RunBlobs::get_page(const BlobRef& ref, PageNumber number, PageCallback done
   }
   const auto search =
       std::make_shared<Search>(Search{ref, Read::whole(ref), number, number, std::move(done)});
+  if (turn_to_later_head(search)) {
+    return;
+  }
   if (nodes_ == nullptr || is_freed(number) ||
       (archive_ && archive_->is_whole && place().pages.contains(number))) {
     begin_with_folders(search);
@@ -128,8 +147,8 @@ void RunBlobs::get_page(const BlobRef& ref, PageNumber number, PageCallback done
 void RunBlobs::begin_with_folders(const Held& search) {
   ask_folders(search, archive_->is_whole,
               [this, search, was_whole = archive_->is_whole,
-               was_freed = is_freed(search->number)](const Error& archived) {
-                if (nodes_ == nullptr || was_freed) {
+               asks_nodes = may_be_on_nodes(search->number)](const Error& archived) {
+                if (!asks_nodes) {
                   search->finish(search->ref, tl::unexpected(archived));
                 } else if (was_whole && search->number == PageNumber{}) {
                   nodes_->get(search->ref, search->read, [search, archived](Result<Bytes> stored) {
@@ -153,6 +172,9 @@ void RunBlobs::begin_with_nodes(const Held& search) {
       return;
     }
     held_.emplace_back([this, search, stored] {
+      if (turn_to_later_head(search)) {
+        return;
+      }
       if (!archive_) {
         search->finish(search->ref, stored);
         return;
@@ -213,7 +235,7 @@ void RunBlobs::find_page(const PageSearch& search, FindCallback done) {
   }
   // The search is narrow to keep out pages that were never committed. Volumes have none, and a catalog entry
   // does not list the epochs of all its pages.
-  const bool asks_nodes = nodes_ != nullptr && !is_freed(search.pages.end - 1);
+  const bool asks_nodes = may_be_on_nodes(search.pages.end - 1);
   const Range<PageNumber> pages{asks_nodes ? search.pages.begin : PageNumber{}, search.pages.end};
   const auto newest = [volumes = archive_->volumes, pages](Shelves& shelves) {
     return shelves.of(volumes).newest_page(pages);

@@ -23,6 +23,9 @@ class RunBlobs final : public BlobSource {
   std::shared_ptr<const LatestArchive> latest_archive() const { return latest_; }
   /// Scans may begin at this page, even after it has been freed.
   void note_head(const BlobId& head, PageNumber number);
+  /// These pages are freed, and none of them has anything of the run. The head that says so is given for
+  /// them.
+  void pass_over(RangeSet<PageNumber> pages, const BlobRef& head, PageNumber number);
 
   /// Call it after each event.
   void hold_slow_reads(Instant now);
@@ -56,7 +59,10 @@ class RunBlobs final : public BlobSource {
 
   const RunPlace& place() const { return *archive_->volumes; }
   bool is_freed(PageNumber page) const {
-    return archive_ && page != PageNumber{} && page < place().first_page;
+    return archive_ && page != PageNumber{} && place().freed.contains(page);
+  }
+  bool may_be_on_nodes(PageNumber page) const {
+    return nodes_ != nullptr && (!is_freed(page) || place().given_up.contains(page));
   }
   /// Of a dump's blob, or one that the latest pages name.
   bool is_likely_archived(const BlobRef& ref) const;
@@ -64,6 +70,8 @@ class RunBlobs final : public BlobSource {
     return {ref, {0, ref.size}, near_, archive_->is_whole};
   }
 
+  /// Says whether it is a page to pass over, for which the search then goes on.
+  bool turn_to_later_head(const Held& search);
   void begin_with_folders(const Held& search);
   void begin_with_nodes(const Held& search);
   /// Finishes the search if a folder has the blob.
@@ -75,6 +83,8 @@ class RunBlobs final : public BlobSource {
   FolderThreads& folders_;
   std::shared_ptr<const InArchive> archive_;
   std::shared_ptr<LatestArchive> latest_ = std::make_shared<LatestArchive>();
+  RangeSet<PageNumber> passed_over_;
+  std::pair<BlobRef, PageNumber> later_head_;
   bool checks_whole_blobs_ = false;
   std::deque<std::pair<BlobId, PageNumber>> heads_;  ///< The latest first.
   PageNumber near_;                                  ///< The last page that was asked for by its number.

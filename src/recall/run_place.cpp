@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "log/archive_places.h"
+#include "log/freed_pages.h"
 #include "log/hole.h"
 
 namespace pluck {
@@ -83,7 +84,8 @@ std::shared_ptr<RunPlace> place_in_history(const LogState& state, RunNumber run)
   place->as_of = state.lineage.position({});
   place->known_eras = state.lineage.eras.size();
   place->pages = state.archived_pages;
-  place->first_page = state.first_page;
+  place->freed = freed_pages(state);
+  place->given_up = state.volumes.freed.given_up_pages;
   return place;
 }
 

@@ -24,9 +24,10 @@ struct RunPlace {
   Duration patience = Duration::max();    ///< With a folder that hangs, if no other will do.
   std::shared_ptr<BadBlocks> bad_blocks;  ///< Null unless the folder is read without a cluster.
 
-  LogPosition as_of;           ///< The head of the cluster's log that has told the next two.
+  LogPosition as_of;           ///< The head of the cluster's log that has told the next three.
   RangeSet<PageNumber> pages;  ///< Those of any run that are archived.
-  PageNumber first_page;
+  RangeSet<PageNumber> freed;
+  RangeSet<PageNumber> given_up;      ///< No volume has them, but a disk that has come back may.
   std::set<DumpSeries> stored_dumps;  ///< The run's volumes of dumps that were not archived then.
 
   /// A reader lists a lost pack's samples as missing before it begins a record, by whether it can read the

@@ -218,8 +218,8 @@ bool Inventory::release(const StorageOrders& orders) {
 }
 
 bool Inventory::free_pages(FreedPages freed) {
-  freed_ = freed;
-  return freed.end == PageNumber{} || pages_.take(freed, pages_per_release, [this](const BlobId& id) {
+  freed_ = std::move(freed);
+  return freed_.pages.empty() || pages_.take(freed_, pages_per_release, [this](const BlobId& id) {
     if (const std::optional<SegmentId> segment = segment_of(id); segment && is_page(id)) {
       ++segments_.at(*segment).freed_pages;
       drop(id);

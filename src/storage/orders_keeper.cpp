@@ -62,6 +62,7 @@ void OrdersKeeper::obey(StorageOrders orders, const Inventory& inventory, bool w
     orders.released = orders_.released;
     orders.freed = orders_.freed;
     orders.first_page = orders_.first_page;
+    orders.freed_stretches = orders_.freed_stretches;
   }
   if (!was_confirmed || orders != orders_) {
     has_obeyed_ = true;

@@ -3,10 +3,12 @@
 namespace pluck {
 
 void PageIndex::add(const BlobId& id, const BlobLabel& label) {
-  const Range<PageNumber> own{label.page, label.page + 1};
-  Range<PageNumber>& pages =
-      series_.try_emplace({label.epoch, id.writer, id.serial - label.page.value}, own).first->second;
-  pages = {std::min(pages.begin, own.begin), std::max(pages.end, own.end)};
+  constexpr size_t kept_ranges = 32;
+  RangeSet<PageNumber>& pages = series_[{label.epoch, id.writer, id.serial - label.page.value}];
+  pages.add({label.page, label.page + 1});
+  if (pages.ranges.size() > 2 * kept_ranges) {
+    pages.coarsen(kept_ranges);
+  }
 }
 
 std::optional<BlobId> PageIndex::find(const PageSearch& search,
@@ -19,8 +21,9 @@ std::optional<BlobId> PageIndex::find(const PageSearch& search,
     if (series.epoch < search.earliest_epoch) {
       continue;
     }
-    for (Range<PageNumber> rest = pages & search.pages; !rest.empty(); rest.end = rest.end - 1) {
-      const PageNumber number = rest.end - 1;
+    for (auto rest = pages & RangeSet<PageNumber>{{search.pages}}; !rest.empty() && !search.pages.empty();) {
+      const PageNumber number = rest.ranges.back().end - 1;
+      rest.remove({number, number + 1});
       if (const BlobId id{series.writer, series.offset + number.value}; is_held(id)) {
         best = std::max(best, std::optional(std::tuple(series.epoch, number, id)));
         break;
@@ -30,10 +33,19 @@ std::optional<BlobId> PageIndex::find(const PageSearch& search,
   return best ? std::optional(std::get<BlobId>(*best)) : std::nullopt;
 }
 
-bool PageIndex::take(FreedPages freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit) {
+bool PageIndex::take(const FreedPages& freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit) {
   for (auto& [series, pages] : series_) {
-    for (; limit > 0 && !pages.empty() && freed.has(series.epoch, pages.begin); ++pages.begin, --limit) {
-      visit({series.writer, series.offset + pages.begin.value});
+    if (series.epoch > freed.epoch) {
+      break;
+    }
+    for (const Range<PageNumber> range : (pages & freed.pages).ranges) {
+      PageNumber page = range.begin;
+      for (; limit > 0 && page < range.end; ++page, --limit) {
+        visit({series.writer, series.offset + page.value});
+      }
+      if (page > range.begin) {
+        pages.remove({range.begin, page});
+      }
     }
   }
   std::erase_if(series_, [](const auto& entry) { return entry.second.empty(); });

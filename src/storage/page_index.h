@@ -11,9 +11,9 @@ namespace pluck {
 /// The pages that a leader has freed. A later one may use their numbers again, after a salvage.
 struct FreedPages {
   Epoch epoch;
-  PageNumber end;
+  RangeSet<PageNumber> pages;
 
-  bool has(Epoch of, PageNumber page) const { return of <= epoch && page < end; }
+  bool has(Epoch of, PageNumber page) const { return of <= epoch && pages.contains(page); }
   bool has(const BlobLabel& label) const {
     return label.kind != BlobKind::pack && has(label.epoch, label.page);
   }
@@ -29,7 +29,7 @@ class PageIndex {
   /// The page that best fits the search, of those that the node still holds.
   std::optional<BlobId> find(const PageSearch& search, absl::FunctionRef<bool(const BlobId&)> is_held) const;
   /// Shows the names that freed pages may have, and forgets them. False if it has stopped at the limit.
-  bool take(FreedPages freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit);
+  bool take(const FreedPages& freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit);
 
  private:
   struct Series {
@@ -40,7 +40,7 @@ class PageIndex {
     friend auto operator<=>(const Series&, const Series&) = default;
   };
 
-  std::map<Series, Range<PageNumber>> series_;
+  std::map<Series, RangeSet<PageNumber>> series_;  ///< The node's pages, and others between them.
 };
 
 }  // namespace pluck

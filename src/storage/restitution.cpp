@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "log/freed_pages.h"
+
 namespace pluck {
 namespace {
 
@@ -53,7 +55,7 @@ bool Restitution::is_needed(const SegmentEntry& entry) const {
   const LogPlace place{label.epoch, label.page};
   const auto era = std::ranges::find_if(own.eras.rbegin(), own.eras.rend(),
                                         [&](const Era& each) { return each.after < place; });
-  return label.page >= present.first_page &&
+  return (!freed_pages(present).contains(label.page) || present.freed.given_up_pages.contains(label.page)) &&
          (era == own.eras.rend() || present.lineage.includes({own.cluster, era->id, place}));
 }
 

@@ -21,10 +21,11 @@ LogPrefix::LogPrefix(const TriggerContext& context, LogWriter& log, const Ledger
       configuration_(configuration),
       restate_start_(std::move(restate_start)),
       archived_(ledger.archived_runs),
-      seen_end_(log.state().first_page) {}
+      seen_end_(log.state().first_page),
+      stretches_(context, log) {}
 
 void LogPrefix::note_archived(const ArchivedLog& archived) {
-  log_.change_state().archived_pages.add(archived.pages);
+  note_archived_pages(log_.change_state(), archived);
   std::vector<ArchivedRun>& runs = archived_.runs;
   const auto is_as_new = [&](const ArchivedRun& kept) {
     return kept == *archived.ended || (kept.run == archived.ended->run && kept.as_of > archived.ended->as_of);
@@ -55,6 +56,7 @@ void LogPrefix::step() {
     ripening_.push_back(
         {end, context_.world.now() + key_retention(context_.config), log_.committed_place().page});
   }
+  stretches_.step(seen_end_, key_retention(context_.config));
   // Another page would undo a clean end.
   if (ripening_.empty() || context_.world.now() < ripening_.front().at ||
       log_.state().ending != LogEnding::none) {
@@ -79,6 +81,7 @@ void LogPrefix::free_before(PageNumber first) {
     restate_runs();
   }
   state.first_page = first;
+  state.freed_stretches.remove({PageNumber{}, first});
 }
 
 }  // namespace pluck

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "trigger/configuration_log.h"
+#include "trigger/log_stretches.h"
 
 namespace pluck {
 
@@ -41,6 +42,7 @@ class LogPrefix {
   ArchivedRuns archived_;
   std::deque<Ripening> ripening_;
   PageNumber seen_end_;  ///< The last that has entered ripening_.
+  LogStretches stretches_;
 };
 
 }  // namespace pluck

@@ -1,5 +1,6 @@
 #include "verify/loss_audit.h"
 
+#include "log/freed_pages.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -51,7 +52,8 @@ void LossAudit::catch_up(const LogState& state) {
 }
 
 bool LossAudit::is_wanted(const PageContents& pages) const {
-  return pages.pages.end > state_.first_page && (!has_entries(pages) || !unreleased_runs_in(pages).empty());
+  return !(RangeSet<PageNumber>{{pages.pages}} - freed_pages(state_)).empty() &&
+         (!has_entries(pages) || !unreleased_runs_in(pages).empty());
 }
 
 RangeSet<RunNumber> LossAudit::unreleased_runs_in(const PageContents& pages) const {

@@ -104,7 +104,6 @@ def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F
     assert cluster.objects("get", "--archive", pair[0], "--run", *waiter.trigger) == [record]
 
 
-@open_bug(1003, "a retry does not find a late record in its own volume")
 def test_a_retry_of_a_late_record_needs_no_later_run(archiving):  # noqa: F811
     cluster, pair = archiving(detector=NARROW)
     pids, mends = cluster.pids("readout-0"), []
@@ -133,8 +132,7 @@ def test_a_retry_of_a_late_record_needs_no_later_run(archiving):  # noqa: F811
     for volume, away in tape.items():
         away.rename(volume)
     eventually(lambda: cluster.results(retry) == ["saved"], "the retry to be known with all runs")
-    with known_bug():
-        assert answer["event"] == "saved"
+    assert answer["event"] == "saved"
 
 
 def test_a_wrong_mtu_costs_no_samples_beside_many_new_claims(running):

@@ -8,7 +8,6 @@ import pytest
 from harness import blobs, processes
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import (  # noqa: F401
     ARCHIVE,
@@ -178,11 +177,11 @@ def test_a_pack_that_returns_after_its_loss_was_accepted_is_kept(running, freed_
         assert cluster.objects(*get, "--archive", folder) == records
 
 
-@open_bug(1043, "a log page that returns after its loss was accepted is deleted")
 def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(running):
     cluster = running(**SMALL)
     save(cluster, "key", 3)
     cluster.stop_run()
+    records = cluster.objects(*(get := ("get", "--run", 1, "1-3")))
     cluster.down()
     lost = blobs.page_with(cluster, "key1")
     files = {blob.places[0][0] for blob in (lost, *blobs.packs(cluster, 1))}
@@ -192,9 +191,13 @@ def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(r
     archive(cluster, pair := folders(cluster), "--accept-losses")
     eventually(lambda: not any(file.exists() for file in files), "the run to be freed")
     with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
-    archive(cluster, pair, "--accept-losses", expect=None)
-    with known_bug():
-        assert cluster.objects("get", "--run", 1, 2, expect=None)
+    eventually(lambda: min(blobs.pages(cluster)) >= lost.page, "the archived pages to go again")
+    assert min(blobs.pages(cluster)) == lost.page
+    assert cluster.objects(*get) == records
+    archive(cluster, pair, "--accept-losses")
+    eventually(lambda: min(blobs.pages(cluster)) > lost.page, "the page to go, now that it is archived")
+    for source in ((), *(("--archive", folder) for folder in pair)):
+        assert cluster.objects(*get, *source) == records
 
 
 def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811

@@ -119,7 +119,9 @@ class FillTask final : public FolderTask, private BlobTaker {
                  .has_samples = !state.released.contains(run_)};
     scan_.emplace(
         shop().blobs, head_->page,
-        [first = planned.first_page](const PageContents& contents) { return contents.pages.end > first; },
+        [first = planned.first_page, freed = state.freed_stretches](const PageContents& contents) {
+          return contents.pages.end > first && !freed.contains(contents.pages.end - 1);
+        },
         [this](const Hole& hole) { manifest_.lost_pages.add(hole.contents.pages); });
     stage_ = Stage::reading_pages;
     return TaskProgress{};
@@ -193,6 +195,9 @@ class FillTask final : public FolderTask, private BlobTaker {
     if (state.run < run_ && state.phase != RunPhase::stopped) {
       manifest_.pages.begin = header.number + 1;
       return;
+    }
+    if (state.run < run_ && head_->state.freed_stretches.contains(header.number - 1)) {
+      manifest_.pages.begin = header.number;
     }
     manifest_.pages.end = header.number + 1;
     if (state.run > run_) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "log/freed_pages.h"
 #include "records/record.h"
 #include "storage/segment_format.h"
 
@@ -101,7 +102,7 @@ void DeletionChecker::check_word_is_safe(StorageId node, const BlobId& blob) {
   };
   const bool is_for_archive = is_pack
                                   ? state.volumes.freed.has(volume, blob) && !is_released(state, label.run)
-                                  : label.page < state.first_page;
+                                  : freed_pages(state).contains(label.page);
   findings_.require(!is_for_archive || std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
                     "archive", "storage-{} deletes a blob, and only two other nodes know that it is archived",
                     node);

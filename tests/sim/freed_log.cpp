@@ -6,7 +6,7 @@
 namespace pluck::sim {
 namespace {
 
-size_t freed_pages(const LogState& state) {
+size_t length_of_prefix(const LogState& state) {
   return std::max(state.first_page, PageNumber{1}).value - 1;
 }
 
@@ -19,7 +19,7 @@ bool is_on_three_nodes(const Copies& copies, const LoggedPage& page) {
 
 void FreedLogChecker::on_commit() {
   const std::span pages(ledger_.pages());
-  const size_t freed = freed_pages(ledger_.state());
+  const size_t freed = length_of_prefix(ledger_.state());
   if (const size_t before = std::exchange(checked_, freed); freed > before) {
     for (const LoggedPage& page : pages.first(freed).subspan(before)) {
       check_freed(page);
@@ -29,7 +29,45 @@ void FreedLogChecker::on_commit() {
   }
   vouched_ = std::min(vouched_, freed);
   if (!ledger_.state().deletions_need && std::exchange(vouched_, freed) < freed) {
-    check_third_copy(pages.subspan(freed));
+    check_third_copy(ledger_.state().first_page - 1);
+  }
+  const RangeSet<PageNumber>& stretches = ledger_.state().freed_stretches;
+  if (const auto fresh = stretches - std::exchange(checked_stretches_, stretches); !fresh.empty()) {
+    check_stretches(fresh);
+    check_kept(pages.subspan(stretches.ranges.back().end.value - 1));
+  }
+  if (!ledger_.state().deletions_need) {
+    for (const Range<PageNumber> range : (stretches - std::exchange(vouched_stretches_, stretches)).ranges) {
+      check_third_copy(range.end - 1);
+    }
+  }
+}
+
+/// It goes by the pages' states, where the leader goes by their contents.
+void FreedLogChecker::check_stretches(const RangeSet<PageNumber>& fresh) {
+  const LogState& now = ledger_.state();
+  RangeSet<PageNumber> kept{{{now.first_page, PageNumber{ledger_.pages().size() + 1}}}};
+  kept = kept - now.freed_stretches;
+  for (const LoggedPage& page : ledger_.pages()) {
+    const PageHeader& header = page.header;
+    for (const CatalogEntry& entry : header.catalog) {
+      findings_.require(!fresh.contains(entry.contents.pages.end - 1) || !kept.overlaps(entry.contents.pages),
+                        "freed log", "page {} leads to one that stays", entry.contents.pages.end - 1);
+    }
+    if (!fresh.contains(header.number)) {
+      continue;
+    }
+    check_freed(page);
+    ever_freed_.insert(page.ref.id);
+    RangeSet<RunNumber> going = header.state.draining;
+    going.add({header.state.run, header.state.run + (is_open(header.state.phase) ? 1 : 0)});
+    for (const OpenDump& dump : header.state.dumps.open) {
+      going.add({run_of(dump.accepted.trigger), run_of(dump.accepted.trigger) + 1});
+    }
+    findings_.require((going - whole_runs_in(now.volumes.archived)).empty(), "freed log",
+                      "page {} lies within a run that stays", header.number);
+    findings_.require(header.number < std::min(now.configured_page, now.archived_runs_page), "freed log",
+                      "a takeover may need page {}", header.number);
   }
 }
 
@@ -71,11 +109,10 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
                     "freed log", "no page is left with the archived runs");
 }
 
-void FreedLogChecker::check_third_copy(std::span<const LoggedPage> kept) {
-  const LogState& state = ledger_.state();
+void FreedLogChecker::check_third_copy(PageNumber freed) {
+  const std::span kept = std::span(ledger_.pages()).subspan(freed.value);
   const auto vouches = [&](const LoggedPage& page) {
-    return page.header.state.archived_pages.contains(state.first_page - 1) &&
-           is_on_three_nodes(copies_, page);
+    return page.header.state.archived_pages.contains(freed) && is_on_three_nodes(copies_, page);
   };
   findings_.require(std::ranges::any_of(kept, vouches), "freed log",
                     "no page on three nodes calls it archived");
@@ -89,7 +126,10 @@ void FreedLogChecker::check_removal(StorageId node, const std::string& file, std
       }
     }
   }
-  for (const LoggedPage& page : std::span(ledger_.pages()).subspan(freed_pages(ledger_.state()))) {
+  for (const LoggedPage& page : std::span(ledger_.pages()).subspan(length_of_prefix(ledger_.state()))) {
+    if (ledger_.state().freed_stretches.contains(page.header.number)) {
+      continue;
+    }
     // After a salvage the log may have forgotten that it had freed them.
     findings_.require(!blobs.contains(page.ref.id) || !copies_.must_keep(node, page.ref.id) ||
                           copies_.had_doubled(node, page.ref.id) ||

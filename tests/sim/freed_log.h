@@ -1,6 +1,6 @@
 // The log is freed only as far as nobody needs the storage nodes for it (S10).
 //
-// It looks at each committed first page, and at each file of pages that a storage node removes.
+// It looks at each committed order to free pages, and at each file of pages that a storage node removes.
 #pragma once
 
 #include "sim/ledger.h"
@@ -21,8 +21,9 @@ class FreedLogChecker {
 
  private:
   void check_freed(const LoggedPage& page);
+  void check_stretches(const RangeSet<PageNumber>& fresh);
   void check_kept(std::span<const LoggedPage> kept);
-  void check_third_copy(std::span<const LoggedPage> kept);
+  void check_third_copy(PageNumber freed);
 
   const Config& config_;
   Cluster& cluster_;
@@ -31,6 +32,8 @@ class FreedLogChecker {
   Findings& findings_;
   size_t checked_ = 0;  ///< How many pages.
   size_t vouched_ = 0;  ///< The same, when their deletion last waited for no page.
+  RangeSet<PageNumber> checked_stretches_;
+  RangeSet<PageNumber> vouched_stretches_;
   std::set<BlobId> ever_freed_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "log/freed_pages.h"
+
 namespace pluck::sim {
 namespace {
 
@@ -187,7 +189,7 @@ std::vector<BlobRef> Trial::lacking_two_copies(const std::vector<BlobRef>& blobs
   std::erase_if(tally->lacking, [&](const BlobRef& blob) {
     const BlobLabel& label = copies.label_of(blob.id);
     return label.kind == BlobKind::pack ? freed.has(volume_id(label.run, label.volume), blob.id)
-                                        : label.page < ledger.state().first_page;
+                                        : freed_pages(ledger.state()).contains(label.page);
   });
   return tally->lacking;
 }

@@ -125,6 +125,7 @@ void LogWriter::announce() {
   orders.draining = draining_nodes(state);
   orders.deletions_need = state.deletions_need;
   orders.skipped = state.skipped;
+  orders.freed_stretches = state.freed_stretches;
   if (committed_page_ > opening_page_ && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
     context_.notes.offer(state, committed_place());

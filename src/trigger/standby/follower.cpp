@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/freed_pages.h"
 #include "log/volumes.h"
 #include "trigger/dump_hits.h"
 #include "trigger/intake/candidate.h"
@@ -92,7 +93,7 @@ const LogState* Follower::newest_state() const {
 void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   stage_ = stage;
   const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {
-    const bool is_freed = contents.pages.end <= target_.header.state.first_page;
+    const bool is_freed = contents.pages.end <= whole_from(target_.header.state);
     if (is_freed && stage_ == Stage::finding_start && wanted(contents)) {
       skipped_times_.add(contents.decision_times());
     }
@@ -127,7 +128,7 @@ Result<> Follower::take(const Page& page) {
 Result<> Follower::on_head(const Page& page) {
   target_ = page;
   const PageNumber known = ledger_.header.number;
-  if (!ledger_.head || known >= page.header.number || known + 1 < page.header.state.first_page) {
+  if (!ledger_.head || known >= page.header.number || known + 1 < whole_from(page.header.state)) {
     ledger_ = {};
   } else if (page.header.number - known <= max_lag) {
     read_on();

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "log/volumes.h"
 #include "sim/archiving.h"
 #include "sim/scenarios/scenario.h"
 
@@ -58,6 +61,76 @@ TEST_P(FreedLog, ThePagesThatAnArchivedVolumeSharesWithTheNextStay) {
   EXPECT_EQ(trial.ledger.state().first_page, shared_from);
   trial.faults.trouble_archive(Faults::ArchiveTrouble::failing, 15s);
   trial.run_for(15s);
+}
+
+TEST_P(FreedLog, ARunThatStaysKeepsOnlyItsOwnPages) {
+  Trial& trial = begin(with_archive(small_config()));
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [tap](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    for (Message& message : messages) {
+      dispatch<ArchiverState>(Message(message), [&](ArchiverState state) {
+        for (ArchiveOutcome& outcome : state.outcomes) {
+          if (run_of(outcome.volume) == RunNumber{1} && outcome.state == ArchiveOutcome::State::done) {
+            outcome.state = ArchiveOutcome::State::failed;
+          }
+        }
+        message = make_message(state);
+      });
+    }
+  };
+  const Attempt& stays = answered(trial.submit(decision()));
+  carry_out(RollRun{RunNumber{2}});
+  const Attempt* goes = nullptr;
+  for (int count = 0; count < 20; ++count) {
+    const Attempt& attempt = answered(trial.submit(decision()));
+    if (count < 15 && trial.ledger.find(attempt.trigger.value())->saved_in.value().value % 8 != 0) {
+      goes = &attempt;
+    }
+    trial.run_for(100ms);
+  }
+  ASSERT_NE(goes, nullptr);
+  carry_out(RollRun{RunNumber{3}});
+  await_freed(trial, *goes);
+  EXPECT_TRUE(unarchived_volume_of(trial.ledger.state(), stays.trigger.value()));
+  lose_trigger_nodes_and_etcd();
+  for (const Attempt* first : {&stays, goes}) {
+    EXPECT_EQ(answered(trial.submit(first->decision)).trigger, first->trigger);
+  }
+  trial.cluster.network.tap = tap;
+  await_freed(trial, stays);
+  trial.await("the prefix to catch up", [&] { return trial.ledger.state().freed_stretches.empty(); });
+}
+
+/// It is expected to fail.
+TEST_P(FreedLog, ThePacksOfARunWhoseStartWasNeverCommittedAreFreed) {
+  Trial& trial = begin(with_archive(small_config()));
+  const RunNumber run{2};
+  const auto has_its_packs = [&] {
+    return std::ranges::any_of(trial.config.nodes_of(Role::storage), [&](const Node& node) {
+      return std::ranges::any_of(trial.cluster.disk(StorageId{node.index}).files,
+                                 [](const auto& file) { return file.first.starts_with("run2-"); });
+    });
+  };
+  answered(trial.submit(decision()));
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [tap](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    dispatch<PutBlob>(Message(messages.front()), [&](const PutBlob& put) {
+      if (put.label.kind != BlobKind::pack) {
+        messages.clear();
+      }
+    });
+  };
+  trial.command(RollRun{run});
+  trial.run_for(20ms);
+  const Attempt& attempt = trial.submit(decision());
+  trial.await("a pack of the run", has_its_packs, 2s);
+  lose_trigger_nodes_and_etcd();
+  trial.cluster.network.tap = tap;
+  answered(attempt);
+  require_all_archived(trial);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_its_packs()) << "bug 492: they are in no volume", "bug 492");
 }
 
 TEST_P(FreedLog, TheListOfArchivedRunsOutlivesItsPagesAndItsLeaders) {

@@ -1,0 +1,90 @@
+"""What the storage nodes must keep of one run costs no room for others."""
+
+from harness import blobs
+from harness.archives import archive, folders, manifest, volumes
+from harness.client import decision
+from harness.histories import SMALL, cut_power, save, start_hosts, take_run, verdict
+from harness.waiting import eventually
+from test_freed_log import answers, await_freed, retried, run_lines
+from test_python import pluck  # noqa: F401
+
+
+def await_mostly_freed(cluster, folder, run):
+    pages = manifest(volumes(folder, run)[-1])["pages"]
+    numbers = set(range(pages["begin"], pages["end"]))
+    eventually(lambda: len(numbers & set(blobs.pages(cluster))) < len(numbers) / 2, f"run {run}'s log to go")
+
+
+def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(running):
+    cluster = running(**SMALL)
+    lines = {}
+    for run in range(1, 7):
+        save(cluster, f"early{run}-", 10)
+        lines[run] = decision(f"retried{run}", modules="all")
+        assert retried(cluster, lines[run]) == ("saved", run, 11)
+        save(cluster, f"late{run}-", 10)
+        cluster.stop_run()
+        cluster.start_run()
+    pair = folders(cluster)
+
+    def everything():
+        assert all(cluster.verifies(run) for run in lines)
+        assert all(retried(cluster, line) == ("saved", run, 11) for run, line in lines.items())
+        return [answers(cluster, run) for run in lines], run_lines(cluster)
+
+    before = everything()
+    sought = [cluster.objects("list", "--run", run)[5] for run in lines]
+    for run in (2, 3, 5):
+        archive(cluster, pair, run=run)
+    for run in (2, 3, 5):
+        await_mostly_freed(cluster, pair[0], run)
+    cut_power(cluster)
+    cluster.up()
+    cluster.wait_until_healthy()
+    assert everything() == before
+    assert all(record in cluster.objects("list", "--at", record["t"]) for record in sought)
+
+    for run in (4, 1):
+        assert "Lost" not in archive(cluster, pair, run=run).stdout
+    await_freed(cluster, pair[0], 5)
+    assert everything() == before
+
+
+def test_a_reader_of_a_run_that_stays_outlasts_the_head_that_it_began_with(running, pluck):  # noqa: F811
+    cluster = running(**SMALL)
+    save(cluster, "stays", 3)
+    cluster.stop_run()
+    cluster.start_run()
+    save(cluster, "early", 10)
+    daq = pluck.Cluster(cluster.config)
+    expected, reader = list(daq.records(1)), daq.records(1)
+    save(cluster, "late", 10)
+    cluster.stop_run()
+    cluster.start_run()
+    archive(cluster, pair := folders(cluster), run=2)
+    await_mostly_freed(cluster, pair[0], 2)
+    assert len(expected) == 3 and list(reader) == expected
+
+
+def test_the_samples_of_a_run_that_a_salvage_skipped_go_by_an_operators_word(running):
+    cluster = running(**SMALL)
+    save(cluster, "first", 2)
+    cluster.down()
+    old = set(cluster.root.rglob("pages-*"))
+    cluster.up()
+    take_run(cluster, "second")
+    cluster.down()
+    for file in set(cluster.root.rglob("pages-*")) - old:
+        file.unlink()
+    start_hosts(cluster)
+    assert not verdict(cluster)["leader"]
+    cluster.pluck("salvage", "--yes")
+    cluster.wait_until_healthy()
+    release = "release", "--run", 2, *folders(cluster)
+    assert "skipped" in cluster.pluck(*release, expect=1).stderr
+    cluster.pluck(*release, "--accept-losses", "--dry-run")
+    take_run(cluster, "third")
+    assert blobs.packs(cluster, 2)
+    cluster.pluck(*release, "--accept-losses")
+    eventually(lambda: not list(cluster.root.glob("state/*/blobs/run2-*")), "the packs to go")
+    assert cluster.verifies(1) and cluster.verifies(cluster.runs[-1])
