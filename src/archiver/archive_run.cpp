@@ -68,7 +68,9 @@ class RunArchiver {
     }
     const RangeSet<RunNumber> earlier = RangeSet<RunNumber>{{{RunNumber{1}, run_.number}}} - state_.skipped -
                                         whole_runs_in(state_.volumes.archived);
-    report_.log_waits_for = earlier.empty() ? std::nullopt : std::optional(earlier.ranges.front().begin);
+    if (!earlier.empty() && run_.number == state_.run) {
+      report_.log_waits_for = earlier.ranges.front().begin;
+    }
     return report_;
   }
 
@@ -188,19 +190,24 @@ class RunArchiver {
   }
 
   Result<ArchivedLog> news_for_log() {
-    RangeSet<PageNumber> pages = options_.accept_losses ? report_.losses.pages : RangeSet<PageNumber>();
+    ArchivedLog log;
     RangeSet<PageNumber> own;
     for (const VolumeArchiver& volume : volumes_) {
-      pages.add(volume.verified_pages());
+      log.pages.add(volume.verified_pages());
       own.add(volume.planned().pages);
     }
-    pages = (pages & own) - state_.archived_pages;
+    if (options_.accept_losses) {
+      log.given_up = (report_.losses.pages & own) - log.pages - state_.archived_pages;
+    }
+    log.pages = (log.pages & own) - (state_.archived_pages - state_.volumes.freed.given_up_pages);
+    log.pages.add(log.given_up);
     if (is_archived_in_part(state_, run_.number) &&
         (!is_left_to_this() || is_wholly_archived(state_, run_.number))) {
-      return ArchivedLog{pages};
+      return log;
     }
     return sum_up(client_, run_.number).map([&](const ArchivedRun& ended) {
-      return ArchivedLog{pages, ended};
+      log.ended = ended;
+      return log;
     });
   }
 

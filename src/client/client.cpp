@@ -5,8 +5,10 @@
 #include "client/lockout.h"
 #include "client/run_list.h"
 #include "core/standard_streams.h"
+#include "log/freed_pages.h"
 #include "log/reserve.h"
 #include "log/run_comment.h"
+#include "log/volumes.h"
 #include "net/address_book.h"
 
 namespace pluck {
@@ -107,6 +109,10 @@ void Client::see_to_held_reads() {
     for (const auto& [run, count] : answered.held) {
       RunBlobs& blobs = run_blobs().at(run);
       blobs.use(locate_archived(*answered.answer, run, patience_));
+      const Head& head = *answered.answer;
+      blobs.pass_over(
+          is_wholly_archived(head.state, run) ? RangeSet<PageNumber>() : head.state.freed_stretches,
+          head.page, head.place.page);
       blobs.resume(std::min(count, blobs.held()));
       work_again();
     }
@@ -394,7 +400,7 @@ Result<RunInfo> Client::find_run(RunNumber run) {
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
   if (archive && !archive->has_volumes && (!*answer || (*answer)->start_is_lost) &&
-      now->state.first_page > PageNumber{}) {
+      whole_from(now->state) > PageNumber{}) {
     return failure("run {} is only in {}, but {}", run, archive->place, archive->lacks());
   }
   PLUCK_TRY(*answer);

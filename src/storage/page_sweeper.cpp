@@ -1,5 +1,7 @@
 #include "storage/page_sweeper.h"
 
+#include "log/freed_pages.h"
+
 namespace pluck {
 namespace {
 
@@ -26,14 +28,15 @@ bool PageSweeper::is_swept(const Segment& segment) const {
 Instant PageSweeper::step(bool is_short_of_inodes, absl::FunctionRef<bool(uint64_t)> has_room) {
   is_short_of_inodes_ = is_short_of_inodes;
   const StorageOrders& orders = orders_.current();
-  if (!orders_.is_confirmed() || orders_.stamped().page < orders.first_page) {
+  if (!orders_.is_confirmed() || orders_.stamped().page < whole_from(orders)) {
     return never;
   }
   if (world_.now() < next_sweep_) {
     return next_sweep_;
   }
-  const bool is_done = inventory_.free_pages({orders.as_of.epoch, orders.first_page});
-  if (orders.first_page == PageNumber{} && !is_short_of_inodes) {
+  const bool is_done =
+      inventory_.free_pages({orders.as_of.epoch, freed_pages(orders) - orders.freed.given_up_pages});
+  if (whole_from(orders) == PageNumber{} && !is_short_of_inodes) {
     return never;
   }
   if (is_done && moving_ == 0) {

@@ -463,6 +463,11 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
         "run {} is not released: the storage folders were emptied or restored while its copies were checked",
         release.run);
   }
+  // All of such a run is lost but its packs.
+  if (log_.state().skipped.contains(release.run) && !release.last_look.empty()) {
+    note_loss_accepted(log_.change_state(), release.run);
+    return {};
+  }
   if (release.run == RunNumber{0} || release.run > log_.state().run) {
     return failure("there is no run {}", release.run);
   }

@@ -1,12 +1,13 @@
 """What the storage nodes must keep of one run costs no room for others."""
 
+import signal
+
 from harness import blobs
-from harness.archives import archive, folders, manifest, volumes
+from harness.archives import archive, folders, held_before_rename, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, cut_power, save, start_hosts, take_run, verdict
-from harness.waiting import eventually
+from harness.waiting import PATIENCE_S, eventually
 from test_freed_log import answers, await_freed, retried, run_lines
-from test_python import pluck  # noqa: F401
 
 
 def await_mostly_freed(cluster, folder, run):
@@ -50,20 +51,24 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
     assert everything() == before
 
 
-def test_a_reader_of_a_run_that_stays_outlasts_the_head_that_it_began_with(running, pluck):  # noqa: F811
+def test_a_reader_of_a_run_that_stays_outlasts_the_head_that_it_began_with(running):
     cluster = running(**SMALL)
     save(cluster, "stays", 3)
     cluster.stop_run()
     cluster.start_run()
     save(cluster, "early", 10)
-    daq = pluck.Cluster(cluster.config)
-    expected, reader = list(daq.records(1)), daq.records(1)
+    records = cluster.objects(*(get := ("get", "--run", 1, "1-3")))
+    own = folders(cluster, *"cd")
+    reader = held_before_rename(cluster, 3, own)  # It has yet to read the log for the index.
     save(cluster, "late", 10)
     cluster.stop_run()
     cluster.start_run()
     archive(cluster, pair := folders(cluster), run=2)
     await_mostly_freed(cluster, pair[0], 2)
-    assert len(expected) == 3 and list(reader) == expected
+    reader.send_signal(signal.SIGCONT)
+    _, errors = reader.communicate(timeout=PATIENCE_S)
+    assert reader.returncode == 0, errors
+    assert cluster.objects(*get, "--archive", own[0]) == records
 
 
 def test_the_samples_of_a_run_that_a_salvage_skipped_go_by_an_operators_word(running):

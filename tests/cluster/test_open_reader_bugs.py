@@ -38,7 +38,6 @@ def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa
     assert "min_charge" not in last["configuration"]
 
 
-@open_bug(1109, "a late dump's manifest has the next run's configuration")
 def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiving):  # noqa: F811
     cluster, pair = archiving(**PATIENT)
     cluster.reconfigure(settings={**ARCHIVE, "selection.min_charge": 40})
@@ -46,8 +45,7 @@ def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiv
     hold_up_a_dump(cluster)()
     wait_until_archived(cluster)
     (volume,) = pair[0].glob("run-000001/dump-*[0-9a-f]")
-    with known_bug():
-        assert "min_charge" not in manifest(volume)["configuration"]
+    assert "min_charge" not in manifest(volume)["configuration"]
 
 
 def test_an_export_takes_more_runs_than_it_may_open_files(running):

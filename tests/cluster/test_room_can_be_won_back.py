@@ -4,7 +4,6 @@ from checker.detector import SECOND
 from harness import archives, blobs
 from harness.client import decision
 from harness.disks import stored_bytes
-from harness.freeing import is_freed
 from harness.histories import SMALL, STORAGE, release, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
@@ -31,19 +30,6 @@ def test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log(running):
     release(cluster, 1)
     with known_bug():
         eventually(lambda: stored_bytes(folder) < before / 2, "half of the room", cluster.allow(15))
-
-
-@open_bug(958, "the log is freed only from its start, and never by `release`")
-def test_an_archived_runs_log_is_freed_behind_a_run_that_stays(running):
-    cluster = running(**SMALL)
-    for prefix in ("first", "second", "third"):
-        save(cluster, prefix, 1)
-        cluster.stop_run()
-        cluster.start_run()
-    for run in (2, 3):
-        archives.archive(cluster, archives.folders(cluster), run=run)
-    with known_bug():
-        eventually(lambda: is_freed(cluster, "second0"), "run 2's log to go", cluster.allow(15), every=0.5)
 
 
 def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving):  # noqa: F811

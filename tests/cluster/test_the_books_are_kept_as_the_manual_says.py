@@ -36,7 +36,6 @@ def test_the_history_has_the_commands_that_found_nothing_to_do(cluster):
     assert [text.split(":")[0] for text in texts] == ["run stop", "apply", "trust"]
 
 
-@open_bug(930, "the first dump's volume has the second number")
 def test_the_first_dumps_volume_has_the_first_number(cluster):
     first = int(re.search(r"numbered from ([\d,]+)", FORMAT.read_text())[1].replace(",", ""))
     assert cluster.results(decision("supernova", modules="all", dump=True)) == ["saved"]
@@ -44,5 +43,4 @@ def test_the_first_dumps_volume_has_the_first_number(cluster):
     pair = archives.folders(cluster)
     archives.archive(cluster, pair)
     (volume,) = pair[0].glob("run-*/*dump-*")
-    with known_bug():
-        assert archives.manifest(volume)["volume"] == first
+    assert archives.manifest(volume)["volume"] == first

@@ -75,7 +75,7 @@ TEST_P(FreedLog, ARunThatStaysKeepsOnlyItsOwnPages) {
             outcome.state = ArchiveOutcome::State::failed;
           }
         }
-        message = make_message(state);
+        message.body = encode(state, message.version);
       });
     }
   };
