@@ -20,21 +20,22 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
     cluster = running(**SMALL)
     lines = {}
     for run in range(1, 7):
-        save(cluster, f"early{run}-", 10)
+        save(cluster, f"early{run}-", 1)
         lines[run] = decision(f"retried{run}", modules="all")
-        assert retried(cluster, lines[run]) == ("saved", run, 11)
-        save(cluster, f"late{run}-", 10)
+        assert retried(cluster, lines[run]) == ("saved", run, 2)
+        # A file of pages is written again only once half of them are freed.
+        save(cluster, f"late{run}-", 25 if run in (2, 3, 5) else 0)
         cluster.stop_run()
         cluster.start_run()
     pair = folders(cluster)
 
     def everything():
         assert all(cluster.verifies(run) for run in lines)
-        assert all(retried(cluster, line) == ("saved", run, 11) for run, line in lines.items())
+        assert all(retried(cluster, line) == ("saved", run, 2) for run, line in lines.items())
         return [answers(cluster, run) for run in lines], run_lines(cluster)
 
     before = everything()
-    sought = [cluster.objects("list", "--run", run)[5] for run in lines]
+    sought = [cluster.objects("list", "--run", run)[1] for run in lines]
     for run in (2, 3, 5):
         archive(cluster, pair, run=run)
     for run in (2, 3, 5):
