@@ -10,7 +10,6 @@ from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
 from harness.client import decision, window
 from harness.freeing import wait_until_freed
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually, now, within
 from test_archivers import SHORT_VOLUMES, archiving, assert_each_has_all, wait_until_archived  # noqa: F401
 

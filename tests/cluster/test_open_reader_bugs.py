@@ -5,7 +5,6 @@ import shutil
 
 from harness.archives import archive, flip, folders, manifest, volumes
 from harness.histories import SMALL, save, take_run
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 from test_using_dumps import PATIENT, hold_up_a_dump

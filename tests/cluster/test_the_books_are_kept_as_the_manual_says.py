@@ -6,7 +6,6 @@ from pathlib import Path
 from harness import archives
 from harness.client import decision
 from harness.histories import save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 
 FORMAT = Path(__file__).parents[2] / "docs" / "reference" / "archive-format.md"
