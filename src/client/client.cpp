@@ -129,9 +129,14 @@ void Client::see_to_held_reads() {
     }
     if (is_new) {
       inquiry_->held[run] = blobs.held();
-    } else if (world_->now() >= inquiry_->overdue_at) {
+    } else if (world_->now() >= inquiry_->overdue_at && session().unknown_end() != nullptr) {
+      // No leader will come, and what is left must be readable.
       has_failed_reads_unasked_ = true;
       blobs.resume(blobs.held());
+    } else if (world_->now() - inquiry_->overdue_at >=
+               std::max(patience_, inquiry_patience) - inquiry_patience) {
+      blobs.resume_unasked(
+          failure("no leader has said whether the run was archived while it was being read").value());
     }
   }
 }

@@ -102,6 +102,12 @@ void RunBlobs::resume(size_t count) {
   }
 }
 
+void RunBlobs::resume_unasked(const Error& why) {
+  unasked_ = why;
+  resume(held());
+  unasked_.reset();
+}
+
 bool RunBlobs::is_likely_archived(const BlobRef& ref) const {
   if (!archive_ || archive_->is_whole) {
     return archive_ != nullptr;
@@ -171,16 +177,17 @@ void RunBlobs::begin_with_nodes(const Held& search) {
       search->finish(search->ref, std::move(stored));
       return;
     }
-    held_.emplace_back([this, search, stored] {
+    held_.emplace_back([this, search, answer = stored] {
+      const Result<Bytes> outcome = unasked_ && is_lost(answer) ? tl::unexpected(*unasked_) : answer;
       if (turn_to_later_head(search)) {
         return;
       }
       if (!archive_) {
-        search->finish(search->ref, stored);
+        search->finish(search->ref, outcome);
         return;
       }
-      ask_folders(search, true, [search, stored](const Error& archived) {
-        search->finish(search->ref, worse(archived, stored.error()));
+      ask_folders(search, true, [search, outcome](const Error& archived) {
+        search->finish(search->ref, worse(archived, outcome.error()));
       });
     });
   });

@@ -33,6 +33,8 @@ class RunBlobs final : public BlobSource {
   size_t held() const { return held_.size(); }
   /// Tries the first of those in the archive. Those that the nodes have failed end there.
   void resume(size_t count);
+  /// The same for all, if the log cannot be asked. They may have been freed, so none counts as lost.
+  void resume_unasked(const Error& why);
 
   void get(const BlobRef& ref, Read read, GetCallback done) override;
   void get_page(const BlobRef& ref, PageNumber number, PageCallback done) override;
@@ -91,6 +93,7 @@ class RunBlobs final : public BlobSource {
   std::vector<std::weak_ptr<Search>> at_nodes_;      ///< Begun since the last review of slow reads.
   std::vector<std::weak_ptr<Search>> at_nodes_before_;
   Instant next_review_{};
+  std::optional<Error> unasked_;
   std::deque<std::function<void()>> held_;
 };
 
