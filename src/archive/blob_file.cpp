@@ -90,6 +90,29 @@ Result<BlobIndex> read_blob_index(const std::filesystem::path& path, uint64_t si
       .map([&](const Bytes& bytes) { return parse_blob_index(bytes.view(), range->begin); });
 }
 
+Result<BlobIndex> read_blob_heads(const PlainFile& file, uint64_t blobs) {
+  BlobIndex index;
+  for (uint64_t offset = blob_file_header_bytes + blob_entry_bytes;
+       index.entries.size() < blobs && offset <= file.size();
+       offset += index.entries.back().size + blob_entry_bytes) {
+    const Result<Bytes> bytes = file.read({offset - blob_entry_bytes, offset});
+    PLUCK_TRY(bytes);
+    const BlobIndex head = parse_blob_index(bytes->view(), file.size());
+    if (head.entries.empty() || head.entries.front().offset != offset) {
+      break;
+    }
+    index.entries.push_back(head.entries.front());
+  }
+  index.damaged = blobs - index.entries.size();
+  std::ranges::sort(index.entries, {}, &BlobEntry::id);
+  return index;
+}
+
+uint32_t format_of_blobs(std::span<const BlobEntry> entries) {
+  return entries.empty() || entries.front().offset == blob_file_header_bytes ? first_archive_format
+                                                                             : volume_format;
+}
+
 VolumeFile describe_blobs(std::string name, std::span<const BlobEntry> entries) {
   const VolumeFileKind kind = kind_of_file(name).value();
   VolumeFile file{.name = std::move(name), .kind = kind, .blobs = entries.size()};
@@ -106,8 +129,8 @@ VolumeFile describe_blobs(std::string name, std::span<const BlobEntry> entries) 
   return file;
 }
 
-Bytes blob_file_header() {
-  return bytes_of(Edge{header_magic, first_archive_format});
+Bytes blob_file_header(uint32_t format) {
+  return bytes_of(Edge{header_magic, format});
 }
 
 Bytes encode_blob_entry(const BlobEntry& entry) {

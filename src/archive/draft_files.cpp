@@ -96,9 +96,11 @@ Result<> DraftFiles::finish_writes() {
 
 Result<> DraftFiles::publish(Existing existing) {
   PLUCK_TRY(finish_writes());
-  for (const Copy& copy : copies_) {
+  for (Copy& copy : copies_) {
     PLUCK_TRY(copy.draft.append(PlainFile::aligned(buffers_[0]).first(filled_)));
     PLUCK_TRY(copy.draft.sync());
+    // NFS keeps a hidden name for an open file that is unlinked, and changes the file's times when that goes.
+    PLUCK_TRY(copy.draft.close());
   }
   for (const Copy& copy : copies_) {
     const fs::path& draft = copy.draft.path();

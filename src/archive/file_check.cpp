@@ -76,18 +76,26 @@ Result<std::vector<BlobEntry>> read_own_index(const PlainFile& file) {
 Result<std::vector<BlobEntry>> check_blobs(const PlainFile& file, FileStream& stream) {
   Result<std::vector<BlobEntry>> entries = read_own_index(file);
   PLUCK_TRY(entries);
+  std::ranges::sort(*entries, {}, [](const BlobEntry& entry) { return std::pair(entry.offset, entry.size); });
+  const uint32_t format = format_of_blobs(*entries);
+  const uint64_t head_bytes = blob_head_bytes(format);
   const Result<Checksum> header = stream.take(blob_file_header_bytes);
   PLUCK_TRY(header);
-  if (*header != checksum(blob_file_header().view())) {
+  if (*header != checksum(blob_file_header(format).view())) {
     return damage(file, "it does not begin as a file of blobs does");
   }
-  std::ranges::sort(*entries, {}, [](const BlobEntry& entry) { return std::pair(entry.offset, entry.size); });
   for (const BlobEntry& entry : *entries) {
-    if (entry.offset != stream.offset()) {
+    if (entry.offset != stream.offset() + head_bytes) {
       break;
     }
+    const Result<Checksum> head = stream.take(head_bytes);
+    PLUCK_TRY(head);
     const Result<Checksum> sum = stream.take(entry.size);
     PLUCK_TRY(sum);
+    if (*head != checksum(encode_blob_entry(entry).view().first(head_bytes))) {
+      return damage(
+          file, fmt::format("the entry at byte {} does not match its checksum", entry.offset - head_bytes));
+    }
     if (*sum != entry.checksum) {
       return damage(file, fmt::format("the {} at byte {} does not match its checksum",
                                       entry.page == PageNumber{} ? "pack" : "log page", entry.offset));

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <cstring>
 
+#include "archive/folder_rights.h"
+
 namespace pluck {
 namespace {
 
@@ -63,7 +65,7 @@ Result<PlainFile> PlainFile::open_past_cache(const fs::path& path) {
 
 Result<PlainFile> PlainFile::create(const fs::path& path) {
   PlainFile file(path, -1);
-  file.descriptor_ = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE);
+  file.descriptor_ = create_in_archive(path, S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH);
   if (file.descriptor_ < 0) {
     return file.error("write");
   }
@@ -76,7 +78,7 @@ PlainFile::PlainFile(PlainFile&& other) noexcept
 
 PlainFile::~PlainFile() {
   if (descriptor_ >= 0) {
-    close(descriptor_);
+    ::close(descriptor_);
   }
 }
 
@@ -127,6 +129,10 @@ Result<> PlainFile::append(ByteView bytes) const {
 Result<> PlainFile::sync() const {
   // Media such as discs have no sync, and say EINVAL.
   return fsync(descriptor_) == 0 || errno == EINVAL ? Result<>() : error("sync");
+}
+
+Result<> PlainFile::close() {
+  return ::close(std::exchange(descriptor_, -1)) == 0 ? Result<>() : error("write");
 }
 
 bool PlainFile::pass_by_cache(bool passes) const {

@@ -40,6 +40,8 @@ class PlainFile {
   /// Brings size() up to date.
   Result<> measure();
   Result<> sync() const;
+  /// For one that was created.
+  Result<> close();
 
  private:
   PlainFile(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}

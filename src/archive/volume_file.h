@@ -11,10 +11,9 @@
 
 namespace pluck {
 
-/// Of marks, manifests and files of blobs alike.
-/// Marks and files of blobs still have it.
+/// Marks still have it.
 inline constexpr uint32_t first_archive_format = 1;
-/// That of new manifests. From 2 on, a volume's name has its run.
+/// That of new manifests and files of blobs. From 2 on, a volume's name has its run, and blobs have heads.
 inline constexpr uint32_t volume_format = 2;
 
 inline constexpr std::string_view index_file_name = "index.hdf5";

@@ -9,12 +9,17 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t copy_bytes = 1U << 20;
 
-Result<std::unique_ptr<DraftFiles>> begin_blob_file(std::span<const fs::path> folders,
-                                                    std::string_view name) {
+Result<std::unique_ptr<DraftFiles>> begin_blob_file(std::span<const fs::path> folders, std::string_view name,
+                                                    uint32_t format) {
   Result<std::unique_ptr<DraftFiles>> drafts = DraftFiles::create(folders, name);
   PLUCK_TRY(drafts);
-  PLUCK_TRY((*drafts)->append(blob_file_header().view()));
+  PLUCK_TRY((*drafts)->append(blob_file_header(format).view()));
   return drafts;
+}
+
+Result<> append_blob(DraftFiles& drafts, const BlobEntry& entry, ByteView bytes, uint32_t format) {
+  PLUCK_TRY(drafts.append(encode_blob_entry(entry).view().first(blob_head_bytes(format))));
+  return drafts.append(bytes);
 }
 
 Result<VolumeFile> end_blob_file(DraftFiles& drafts, std::string name, std::vector<BlobEntry> entries) {
@@ -69,11 +74,12 @@ class Mender {
     if (entries.size() != file_.blobs) {
       return beyond_mending();
     }
-    const auto drafts = begin_blob_file({&folder, 1}, file_.name);
+    const uint32_t format = format_of_blobs(entries);
+    const auto drafts = begin_blob_file({&folder, 1}, file_.name, format);
     PLUCK_TRY(drafts);
     for (const BlobEntry& entry : entries) {
-      PLUCK_TRY(
-          good_copy(entry).and_then([&](const Bytes& bytes) { return (*drafts)->append(bytes.view()); }));
+      PLUCK_TRY(good_copy(entry).and_then(
+          [&](const Bytes& bytes) { return append_blob(**drafts, entry, bytes.view(), format); }));
     }
     PLUCK_TRY(end_blob_file(**drafts, file_.name, std::move(entries)));
     return replace_if_right(**drafts);
@@ -104,9 +110,15 @@ class Mender {
     const ByteRange range = index_range(file_.size, file_.blobs).value();
     std::vector<BlobEntry> entries;
     for (const PlainFile& source : sources_) {
-      if (const Result<Bytes> bytes = source.read(range); has_worked(bytes)) {
-        const BlobIndex index = parse_blob_index(bytes->view(), range.begin);
-        entries.insert(entries.end(), index.entries.begin(), index.entries.end());
+      const auto add_all = [&](const Result<BlobIndex>& index) {
+        if (has_worked(index)) {
+          entries.insert(entries.end(), index->entries.begin(), index->entries.end());
+        }
+        return index && index->damaged == 0;
+      };
+      if (!add_all(source.read(range).map(
+              [&](const Bytes& bytes) { return parse_blob_index(bytes.view(), range.begin); }))) {
+        add_all(read_blob_heads(source, file_.blobs));
       }
     }
     std::ranges::stable_sort(entries, {}, &BlobEntry::id);
@@ -139,17 +151,19 @@ VolumeWriter::VolumeWriter(std::span<const fs::path> folders, VolumeFileKind kin
 
 Result<> VolumeWriter::add(const BlobRef& blob, PageNumber page, ByteView bytes) {
   PLUCK_CHECK(bytes.size() == blob.size && (page != PageNumber{}) == (kind_ == VolumeFileKind::pages));
-  const uint64_t more_bytes = blob.size + (entries_.size() + 1) * blob_entry_bytes + blob_file_trailer_bytes;
+  const uint64_t more_bytes = blob_head_bytes(volume_format) + blob.size +
+                              (entries_.size() + 1) * blob_entry_bytes + blob_file_trailer_bytes;
   if (open_ && (open_->size() + more_bytes > file_bytes_ || entries_.size() == max_file_blobs)) {
     PLUCK_TRY(close_file());
   }
   if (!open_) {
-    auto drafts = begin_blob_file(folders_, open_name());
+    auto drafts = begin_blob_file(folders_, open_name(), volume_format);
     PLUCK_TRY(drafts);
     open_ = std::move(*drafts);
   }
-  entries_.push_back({blob.id, open_->size(), blob.size, blob.checksum, page});
-  return open_->append(bytes);
+  entries_.push_back(
+      {blob.id, open_->size() + blob_head_bytes(volume_format), blob.size, blob.checksum, page});
+  return append_blob(*open_, entries_.back(), bytes, volume_format);
 }
 
 Result<> VolumeWriter::close_file() {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <future>
@@ -11,6 +12,7 @@
 
 #include "archive/archive_folder.h"
 #include "archive/draft_files.h"
+#include "archive/folder_rights.h"
 #include "core/mounts.h"
 #include "export/separate_copies.h"
 
@@ -125,6 +127,25 @@ Result<uint64_t> known_mark(const fs::path& folder, std::span<const ArchiveFolde
   return id;
 }
 
+bool is_still_at(const fs::path& file, int descriptor) {
+  struct stat opened{};
+  struct stat named{};
+  return fstat(descriptor, &opened) == 0 && lstat(file.c_str(), &named) == 0 && opened.st_ino == named.st_ino;
+}
+
+/// -1 if the folder cannot be written.
+int open_lock_file(const fs::path& file) {
+  for (;;) {
+    if (const int made = create_in_archive(file, S_IRUSR | S_IWUSR); made >= 0 || errno != EEXIST) {
+      return made;
+    }
+    if (const int found = open(file.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+        found >= 0 || errno != ENOENT) {
+      return found;
+    }
+  }
+}
+
 }  // namespace
 
 Result<Folders> check_folders(const Config& config, const Folders& folders, bool same_filesystem) {
@@ -178,35 +199,44 @@ std::optional<uint64_t> room_in(const fs::path& folder) {
   return error || space.capacity == 0 ? std::nullopt : std::optional(space.available);
 }
 
-Result<> make_folder(const fs::path& folder) {
-  std::error_code error;
-  fs::create_directory(folder, error);
-  return error ? failure("cannot create {}: {}", folder.native(), error.message()) : Result<>();
-}
-
 Result<std::unique_ptr<RunLock>> RunLock::take(std::span<const ArchiveFolder> folders, RunNumber run,
                                                const OnNote& on_note) {
   // In one order, or two could wait for each other.
   PLUCK_CHECK(std::ranges::is_sorted(folders, {}, &ArchiveFolder::id));
-  std::unique_ptr<RunLock> lock(new RunLock);
+  std::unique_ptr<RunLock> all(new RunLock);
   for (const ArchiveFolder& folder : folders) {
     const fs::path path = run_path(folder.path, run);
     PLUCK_TRY(make_folder(path));
-    if (const fs::path first = run_path(folders[0].path, run); path != first && are_one(path, first)) {
+    const fs::path first = run_path(folders[0].path, run);
+    if (std::error_code ignored; path != first && fs::equivalent(path, first, ignored)) {
       return failure("{} and {} are one folder, so they hold only one copy; remove the link between them",
                      first.native(), path.native());
     }
-    const int descriptor = lock->descriptors_.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-      on_note(fmt::format("Waiting for another `pluck archive` that is at work in {}.", path.native()));
+    all->lock(path, on_note);
+  }
+  return all;
+}
+
+void RunLock::lock(const fs::path& run_folder, const OnNote& on_note) {
+  const fs::path file = run_folder.parent_path() / fmt::format(".{}.lock", run_folder.filename().native());
+  for (int descriptor = 0; (descriptor = open_lock_file(file)) >= 0; close(descriptor)) {
+    const bool was_held = flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+    if (was_held) {
+      on_note(fmt::format("Waiting for another `pluck archive` that is at work in {}.", run_folder.native()));
       flock(descriptor, LOCK_EX);
     }
+    if (!was_held || is_still_at(file, descriptor)) {
+      held_.emplace_back(file, descriptor);
+      return;
+    }
   }
-  return lock;
 }
 
 RunLock::~RunLock() {
-  std::ranges::for_each(descriptors_, close);
+  for (const auto& [file, descriptor] : held_ | std::views::reverse) {
+    unlink(file.c_str());
+    close(descriptor);
+  }
 }
 
 }  // namespace pluck

@@ -35,14 +35,13 @@ inline std::string mended_note(const std::string& fault) {
   return fmt::format("{}. It has been written again.", fault);
 }
 
-/// It may exist, and its parent must.
-Result<> make_folder(const std::filesystem::path& folder);
-
 /// Keeps others from doing a run's work at the same time, where the file system has locks. That saves time
 /// and room. No data depends on it.
+///
+/// Whoever can open a file can lock it. So the locks are on files that only the folders' writers can open.
 class RunLock {
  public:
-  /// Makes the run's folders, and waits for whoever holds them.
+  /// Waits for whoever holds it.
   static Result<std::unique_ptr<RunLock>> take(std::span<const ArchiveFolder> folders, RunNumber run,
                                                const OnNote& on_note);
   RunLock(const RunLock&) = delete;
@@ -51,8 +50,9 @@ class RunLock {
 
  private:
   RunLock() = default;
+  void lock(const std::filesystem::path& run_folder, const OnNote& on_note);
 
-  std::vector<int> descriptors_;
+  std::vector<std::pair<std::filesystem::path, int>> held_;  ///< With their descriptors.
 };
 
 }  // namespace pluck

@@ -10,6 +10,7 @@
 
 #include "archive/archive_folder.h"
 #include "archive/file_check.h"
+#include "archive/folder_rights.h"
 #include "archive/volume_writer.h"
 
 namespace pluck {

@@ -28,6 +28,16 @@ void add_disks(const fs::path& device, std::set<std::string>& disks) {
   }
 }
 
+/// From "server:/export", "user@server:folder" or "//server/share".
+std::string_view server_in(std::string_view source) {
+  if (source.starts_with("//")) {
+    return source.substr(2, source.find('/', 2) - 2);
+  }
+  const bool has_brackets = source.find('[') < source.find(':');
+  source = source.substr(0, source.find(':', has_brackets ? source.find(']') : 0));
+  return source.substr(source.find('@') + 1);
+}
+
 }  // namespace
 
 std::optional<std::string> common_disk(const std::set<std::string>& some,
@@ -117,6 +127,9 @@ std::set<std::string> MountTable::disks_under(const fs::path& path) const {
   }
   if (mount->type == "zfs") {
     return {"pool " + mount->source.substr(0, mount->source.find('/'))};
+  }
+  if (std::set<std::string_view>{"nfs", "nfs4", "cifs", "smb3", "fuse.sshfs"}.contains(mount->type)) {
+    return {fmt::format("server {}", server_in(mount->source))};
   }
   std::set<std::string> disks;
   add_disks(sys_ / "dev/block" / mount->device, disks);

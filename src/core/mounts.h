@@ -24,7 +24,7 @@ class MountTable {
                       std::filesystem::path sys = "/sys");
 
   /// Names such as "sda" for what a path without symbolic links lies on, beneath partitions, LVM, encryption
-  /// and RAID. A ZFS pool, a disk image, an overlay or a server's export counts as one disk of its own.
+  /// and RAID. A ZFS pool, a disk image, an overlay or a file server counts as one disk of its own.
   std::set<std::string> disks_under(const std::filesystem::path& path) const;
   /// The path, then the disk images that it lies in, and those that they lie in.
   std::vector<std::filesystem::path> with_images(const std::filesystem::path& path) const;

@@ -10,6 +10,7 @@
 #include <array>
 #include <csignal>
 
+#include "archive/volume_writer.h"
 #include "ring/ring_files.h"
 #include "storage/segment_format.h"
 
@@ -77,6 +78,9 @@ Needs needs_of(const Config& config, std::span<const Node* const> nodes) {
     rings += node->role == Role::readout || nodes.size() == 1 ? own_rings : 0;
     needs.data_bytes = std::max(needs.data_bytes, (reserves ? 3 : 1) * gibibyte);
     needs.file_bytes = std::max(needs.file_bytes, has_files ? 2 * full_segment_bytes : own_rings);
+    if (node->role == Role::archiver) {
+      needs.file_bytes = std::max(needs.file_bytes, default_archive_file_bytes);
+    }
     needs.threads += has_files ? 20 : 4;
   }
   needs.address_bytes = needs.data_bytes + rings;  // A builder maps all of its host's.

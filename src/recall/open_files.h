@@ -16,7 +16,7 @@ namespace pluck {
 /// that takes from hundreds of files in turn needs little memory.
 class OpenArchiveFiles {
  public:
-  /// Nothing if the index has no sound entry for it.
+  /// Nothing if the file has neither a sound entry nor a sound head for it.
   Result<std::optional<BlobEntry>> find(const RunVolumes::File& file, const BlobId& id);
   Result<Bytes> read(const RunVolumes::File& file, ByteRange range);
   /// All that can be read. A part of the index that cannot is an error, unless the caller passes over it.
@@ -26,11 +26,18 @@ class OpenArchiveFiles {
  private:
   using Blocks = absl::node_hash_map<uint64_t, BlobIndex>;
 
+  template <class Use>
+  auto with_open(const RunVolumes::File& file, Use use) -> std::invoke_result_t<Use, PlainFile>;
+  Result<std::optional<BlobEntry>> search_index(const RunVolumes::File& file, const BlobId& id,
+                                                bool& has_met_damage);
+  Result<const BlobIndex*> heads_of(const RunVolumes::File& file);
   Result<const BlobIndex*> block_of(const RunVolumes::File& file, Blocks& blocks, uint64_t number);
 
   absl::flat_hash_map<std::string, PlainFile> open_;  ///< By path, as is the next.
   absl::flat_hash_map<std::string, Blocks> blocks_;
   size_t cached_blocks_ = 0;
+  absl::flat_hash_map<std::string, BlobIndex> heads_;  ///< Of files whose index is damaged.
+  size_t cached_heads_ = 0;
 };
 
 }  // namespace pluck

@@ -254,12 +254,11 @@ Result<std::optional<LabelledBlob>> VolumeShelf::find_forerunner(const BlobId& h
       if (std::ranges::count(file.listed->spans, head.writer, &BlobSpan::writer) == 0) {
         continue;
       }
-      if (const Result<BlobIndex> index = read_blob_index(file.path, file.listed->size, file.listed->blobs);
-          !is_lost(index)) {
-        PLUCK_TRY(index);
-        std::ranges::copy_if(index->entries, std::back_inserter(entries),
-                             [&](const BlobEntry& entry) { return rank(entry) > 0; });
-      }
+      const Result<std::vector<BlobEntry>> its =
+          files_.entries(file, [](const Error& error) { return error.kind == Error::Kind::lost; });
+      PLUCK_TRY(its);
+      std::ranges::copy_if(*its, std::back_inserter(entries),
+                           [&](const BlobEntry& entry) { return rank(entry) > 0; });
     }
   }
   std::ranges::sort(entries, std::greater(), rank);

@@ -90,10 +90,8 @@ def test_a_folder_that_writes_files_only_in_order_takes_a_volume(running, cleanu
     archives.archive(cluster, archives.folders(cluster))
 
 
-@open_bug(956, "sound volumes fail on mounts that hide open files")
 def test_folders_that_hide_open_files_take_a_volume(running, cleanup):
     cluster = with_a_stopped_run(running)
     for name in "ab":
         HidingServer(cluster.root / name, cleanup)
-    with known_bug():
-        archives.archive(cluster, archives.folders(cluster))
+    archives.archive(cluster, archives.folders(cluster))

@@ -4,7 +4,6 @@ import os
 
 from harness import archives
 from harness.histories import SMALL, SMALL_DETECTOR, Machines
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.users import NOBODY, as_user, run_as_nobody
 from harness.waiting import PATIENCE_S, eventually
@@ -16,7 +15,6 @@ def wait_for_archived(cluster, count, seconds=PATIENCE_S):
     eventually(lambda: cluster.status()["archived"] == count, f"{count} archived records", seconds, every=0.5)
 
 
-@open_bug(953, "hosts with unlike user numbers cannot share the archive")
 def test_an_archiver_takes_over_from_one_with_another_user_number(configured):
     cluster = configured(hosts=THREE_SERVERS, detector=SMALL_DETECTOR)
     pair = archives.folders(cluster, "first", "second")
@@ -32,18 +30,15 @@ def test_an_archiver_takes_over_from_one_with_another_user_number(configured):
     cluster.wait_until_healthy()
     cluster.start_run()
     save(cluster, "early", 1)
-    with known_bug():  # Even the first volume may meet a second archiver.
-        wait_for_archived(cluster, 1, cluster.allow(20))
+    wait_for_archived(cluster, 1, cluster.allow(20))
     writer = NOBODY - (pair[0] / "run-000001").stat().st_uid
     nodes = cluster.objects("nodes", "-c", machines.files["abc"[writer]])
     name = f"archiver-{writer}"
     cluster.fail("kill", name, pids=[node["pid"] for node in nodes if node["name"] == name])
     save(cluster, "late", 1)
-    with known_bug():
-        wait_for_archived(cluster, 2, cluster.allow(15))
+    wait_for_archived(cluster, 2, cluster.allow(15))
 
 
-@open_bug(954, "a mending by root locks the archivers out")
 def test_the_archive_catches_up_after_root_has_mended_it(configured):
     cluster = configured(settings=SHORT_VOLUMES, **SMALL)
     run_as_nobody(cluster)
@@ -60,5 +55,4 @@ def test_the_archive_catches_up_after_root_has_mended_it(configured):
         cluster.pluck(*mend)
     restart()
     save(cluster, "late", 1)
-    with known_bug():
-        wait_for_archived(cluster, 2, cluster.allow(15))
+    wait_for_archived(cluster, 2, cluster.allow(15))

@@ -6,10 +6,8 @@ import pytest
 
 from harness.archives import archive, folders
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 
 
-@open_bug(833, "what `pluck archive` writes follows the umask")
 def test_only_the_owner_may_write_what_is_archived_by_hand(running):
     cluster = running(**SMALL)
     save(cluster, "key", 2)
@@ -17,8 +15,7 @@ def test_only_the_owner_may_write_what_is_archived_by_hand(running):
     archive(cluster, pair := folders(cluster), umask=0)
     written = [path for folder in pair for path in folder.rglob("*")]
     assert sum(path.name == "manifest.json" for path in written) == 2
-    with known_bug():
-        assert not [path for path in written if path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)]
+    assert not [path for path in written if path.stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)]
 
 
 @pytest.mark.parametrize("source", ["udp", "external"])

@@ -49,7 +49,6 @@ def test_the_monitor_answers_beside_idle_web_connections(running, cleanup):
 
 
 @pytest.mark.heavy
-@open_bug(957, "the documented limit on a file's size stops the archive")
 def test_a_large_volume_is_archived_under_a_file_size_limit_that_up_accepts(configured):
     detector = Detector(modules=2, channels=64, sample_period_ns=10_000, buffer_s=2)
     settings = {**ARCHIVE, "detector.hold_s": 1}  # So that the rings are within the limit.
@@ -66,5 +65,4 @@ def test_a_large_volume_is_archived_under_a_file_size_limit_that_up_accepts(conf
     pulser.kill()
     cluster.stop_run()
     saved = cluster.status()["saved"]
-    with known_bug():
-        eventually(lambda: cluster.status()["archived"] == saved, "the archive", cluster.allow(15), every=0.5)
+    eventually(lambda: cluster.status()["archived"] == saved, "the archive", cluster.allow(15), every=0.5)

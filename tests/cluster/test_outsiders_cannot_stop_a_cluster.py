@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 
+from harness import archives
 from harness.cluster import BINARY
 from harness.histories import NOTES, SMALL, SMALL_DETECTOR, save, witness_files
 from harness.layout import THREE_SERVERS
@@ -78,3 +79,18 @@ def test_another_user_cannot_keep_a_host_from_going_down_and_coming_up(configure
     cluster.down()
     cluster.up()
     assert cluster.status()["leader"]
+
+
+def test_another_user_cannot_keep_a_run_from_being_archived(configured, cleanup):
+    cluster = up_with_the_usual_umask(configured)
+    cluster.start_run()
+    save(cluster, "key", 1)
+    cluster.stop_run()
+    pair = archives.folders(cluster)
+    earlier = archives.held_before_rename(cluster, 3, pair)
+    earlier.kill()
+    earlier.wait()
+    for path in [pair[0], *pair[0].rglob("*")]:
+        lock_as_another_user(cluster, cleanup, "flock", path)
+    command = cluster.spawn(*archives.arguments(pair))
+    assert command.wait(cluster.allow(10)) == 0

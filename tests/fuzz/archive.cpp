@@ -51,7 +51,8 @@ std::vector<Bytes> blob_file_seeds() {
                               checksum(blob.view()),
                               PageNumber{serial + 1}});
   };
-  return {Bytes::join(std::array{blob_file_header(), blob, blob, entry(0), entry(1), blob_file_trailer(2)})};
+  return {Bytes::join(std::array{blob_file_header(first_archive_format), blob, blob, entry(0), entry(1),
+                                 blob_file_trailer(2)})};
 }
 
 /// Gives a good checksum to all that may be entries of the index.

@@ -29,12 +29,22 @@ VolumeFile expect_golden_blobs(VolumeFileKind kind, const fs::path& volume) {
   return file;
 }
 
+/// Only a mending writes an earlier format.
+VolumeFile expect_golden_mending(VolumeFileKind kind, const fs::path& volume) {
+  const TemporaryFolder folder;
+  const VolumeFile file = inspect_volume_file(volume / blob_file_name(kind, 0xa77e, 1)).value().file;
+  EXPECT_TRUE(mend_volume_file(file, {&volume, 1}, folder.path()));
+  expect_golden(volume / file.name, read_golden(folder.path() / file.name));
+  return file;
+}
+
 void expect_golden_volume(uint32_t format, const fs::path& folder) {
   const fs::path archive = fmt::format("volume-format.{}", format);
   const fs::path volume = volume_path(archive, example_manifest({}).name, format);
   ASSERT_EQ(volume, archive / folder);
-  VolumeManifest manifest = example_manifest({expect_golden_blobs(VolumeFileKind::pages, volume),
-                                              expect_golden_blobs(VolumeFileKind::packs, volume)});
+  const auto expect_blobs = format == volume_format ? expect_golden_blobs : expect_golden_mending;
+  VolumeManifest manifest = example_manifest(
+      {expect_blobs(VolumeFileKind::pages, volume), expect_blobs(VolumeFileKind::packs, volume)});
   manifest.format = format;
   expect_golden(volume / manifest_file_name, Bytes::copy_of(volume_manifest_text(manifest)));
   expect_golden(archive / mark_file_name, Bytes::copy_of(mark_text(0xfeed)));

@@ -119,23 +119,39 @@ RC_GTEST_PROP(VolumeFiles, TwoDamagedCopiesMakeAGoodOneUnlessTheSameBlobIsHit, (
   const VolumeFile& file = written.files.at(0);
   const std::string good = text_of(written.path(0));
   const std::vector<BlobEntry> entries = inspect_volume_file(written.path(0)).value().entries;
-  const ByteRange index = index_range(file.size, file.blobs).value();
   std::array<uint64_t, 2> offsets{};
   for (const size_t copy : {0, 1}) {
     offsets.at(copy) = *rc::gen::resize(100, rc::gen::inRange<uint64_t>(0, file.size));
     flip(written.path(copy), offsets.at(copy));
   }
   bool is_hit_twice = false;
-  for (uint64_t at = index.begin; const BlobEntry& entry : entries) {
-    for (const ByteRange part :
-         {ByteRange{entry.offset, entry.offset + entry.size}, {at, at + blob_entry_bytes}}) {
-      is_hit_twice |= part.contains(offsets[0]) && part.contains(offsets[1]);
-    }
-    at += blob_entry_bytes;
+  for (const BlobEntry& entry : entries) {
+    const ByteRange blob{entry.offset, entry.offset + entry.size};
+    is_hit_twice |= blob.contains(offsets[0]) && blob.contains(offsets[1]);
   }
   const std::string damaged = text_of(written.path(0));
   RC_ASSERT(is_lost(mend_volume_file(file, written.folders, written.folders[0])) == is_hit_twice);
   RC_ASSERT(text_of(written.path(0)) == (is_hit_twice ? damaged : good));
+}
+
+TEST(VolumeFiles, OneThatIsCutShortListsTheBlobsThatItStillHas) {
+  const Written written({5, 9, 3});
+  std::vector<BlobEntry> left = inspect_volume_file(written.path(0)).value().entries;
+  for (uint64_t size = written.files.at(0).size; size-- > 0;) {
+    fs::resize_file(written.path(0), size);
+    std::erase_if(left, [&](const BlobEntry& entry) { return entry.offset + entry.size > size; });
+    EXPECT_EQ(read_blob_heads(PlainFile::open(written.path(0)).value(), 3).value().entries, left) << size;
+  }
+}
+
+TEST(VolumeFiles, TheLastCopyIsMendedIfItHasLostOnlyItsIndex) {
+  const Written written({5, 9, 3});
+  const VolumeFile& file = written.files.at(0);
+  const std::string good = text_of(written.path(0));
+  fs::remove(written.path(0));
+  fs::resize_file(written.path(1), index_range(file.size, file.blobs).value().begin);
+  EXPECT_TRUE(mend_volume_file(file, written.folders, written.folders[0]));
+  EXPECT_EQ(text_of(written.path(0)), good);
 }
 
 TEST(DraftFiles, WhatExistsStaysUnlessItIsToBeReplaced) {

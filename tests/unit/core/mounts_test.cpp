@@ -32,11 +32,14 @@ class Mounts : public testing::Test {
 3 2 0:40 / /data/with\040space rw - btrfs /dev/sdb2 rw
 4 1 0:41 / /tank/a rw - zfs tank/a rw
 5 1 0:42 / /tank/b rw - zfs tank/b rw
-6 1 0:43 / /remote rw - nfs4 server:/one rw
+6 1 0:43 / /remote rw - nfs4 hidden:/one rw
 7 6 0:44 / /remote rw - nfs4 server:/two rw
 8 1 8:17 / /late/hidden rw - ext4 /dev/sdb1 rw
 9 1 8:2 / /late rw - ext4 /dev/sda2 rw
 10 1 7:0 / /image rw - ext4 /dev/loop0 rw
+11 1 0:45 / /share rw - cifs //server/three rw
+12 1 0:46 / /ssh rw - fuse.sshfs me@server:a@b rw
+13 1 0:47 / /six rw - nfs [fd00::1]:/one rw
 )";
   }
 
@@ -62,7 +65,13 @@ TEST_F(Mounts, LeadToTheDisksBeneathPartitionsVolumesAndPools) {
   EXPECT_THAT(table().disks_under("/data/x"), ElementsAre("sda", "sdb"));
   EXPECT_THAT(table().disks_under("/data/with space/x"), ElementsAre("sdb"));
   EXPECT_EQ(common_disk(table().disks_under("/tank/a"), table().disks_under("/tank/b/x")), "pool tank");
-  EXPECT_THAT(table().disks_under("/remote/x"), ElementsAre("nfs4 0:44"));
+  EXPECT_THAT(table().disks_under("/remote/x"), ElementsAre("server server"));
+}
+
+TEST_F(Mounts, AllThatOneFileServerExportsIsOneDisk) {
+  EXPECT_EQ(table().disks_under("/share/x"), table().disks_under("/remote"));
+  EXPECT_EQ(table().disks_under("/ssh/x"), table().disks_under("/remote"));
+  EXPECT_THAT(table().disks_under("/six"), ElementsAre("server [fd00::1]"));
 }
 
 TEST_F(Mounts, OneThatALaterOneHidesDoesNotCount) {
