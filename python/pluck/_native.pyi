@@ -8,6 +8,8 @@ from ._state import BusyState, Run, RunState
 
 MAX_LISTED: int
 
+def set_worker_program(path: bytes, /) -> None: ...
+
 class RecordQuery:
     def __init__(
         self, query: Query, links: Iterable[int] | None, between: tuple[Time, Time] | None, /

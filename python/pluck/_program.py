@@ -10,6 +10,7 @@ from tempfile import TemporaryFile
 from typing import Any
 
 from ._errors import BadInput, PluckError
+from ._native import set_worker_program
 
 
 def _program() -> Path:
@@ -18,6 +19,9 @@ def _program() -> Path:
     return (
         packages.parents[2] / "bin/pluck" if packages.name == "dist-packages" else packages.parent / "pluck"
     )
+
+
+set_worker_program(bytes(_program()))
 
 
 def objects_from(*arguments: str, given: str = "") -> Iterator[dict[str, Any]]:

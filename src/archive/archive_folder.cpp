@@ -4,6 +4,8 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include "archive/folder_worker.h"
+#include "archive/path_facts.h"
 #include "archive/plain_file.h"
 #include "archive/sealed_json.h"
 
@@ -131,11 +133,16 @@ Result<VolumeManifest> load_manifest_in(const fs::path& volume) {
 }
 
 bool is_absent(const fs::path& path) {
-  std::error_code error;
-  return !fs::exists(path, error) && !error;
+  const uint64_t error = look_at(path).error;
+  return error == ENOENT || error == ENOTDIR;
 }
 
 Result<std::vector<std::string>> names_in(const fs::path& folder) {
+  if (const auto worker = ReadingApart::worker()) {
+    return worker->call({FolderCall::Kind::list, folder}).map([](FolderAnswer answer) {
+      return std::move(answer.names);
+    });
+  }
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();

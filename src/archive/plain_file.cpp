@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "archive/folder_rights.h"
+#include "archive/folder_worker.h"
 
 namespace pluck {
 namespace {
@@ -29,7 +30,22 @@ std::span<std::byte> PlainFile::aligned(Buffer& memory) {
   return memory.span().subspan(-reinterpret_cast<uintptr_t>(memory.data()) % block_bytes);
 }
 
+Result<PlainFile> PlainFile::open_in(std::shared_ptr<FolderWorker> worker, const fs::path& path,
+                                     bool past_cache) {
+  const Result<FolderAnswer> opened =
+      worker->call({past_cache ? FolderCall::Kind::open_past_cache : FolderCall::Kind::open, path});
+  PLUCK_TRY(opened);
+  PlainFile file(path, -1);
+  file.worker_ = std::move(worker);
+  file.number_there_ = opened->numbers.at(0);
+  file.size_ = opened->numbers.at(1);
+  return file;
+}
+
 Result<PlainFile> PlainFile::open(const fs::path& path) {
+  if (auto worker = ReadingApart::worker()) {
+    return open_in(std::move(worker), path, false);
+  }
   // Opening a pipe would wait for its writer.
   PlainFile file(path, -1);
   file.descriptor_ = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
@@ -53,6 +69,9 @@ Result<> PlainFile::measure() {
 }
 
 Result<PlainFile> PlainFile::open_past_cache(const fs::path& path) {
+  if (auto worker = ReadingApart::worker()) {
+    return open_in(std::move(worker), path, true);
+  }
   Result<PlainFile> file = open(path);
   PLUCK_TRY(file);
   if (fsync(file->descriptor_) != 0 && errno != EINVAL && errno != EROFS) {
@@ -74,9 +93,16 @@ Result<PlainFile> PlainFile::create(const fs::path& path) {
 }
 
 PlainFile::PlainFile(PlainFile&& other) noexcept
-    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)), size_(other.size_) {}
+    : path_(std::move(other.path_)),
+      descriptor_(std::exchange(other.descriptor_, -1)),
+      size_(other.size_),
+      worker_(std::move(other.worker_)),
+      number_there_(other.number_there_) {}
 
 PlainFile::~PlainFile() {
+  if (worker_) {
+    worker_->close(number_there_);
+  }
   if (descriptor_ >= 0) {
     ::close(descriptor_);
   }
@@ -91,6 +117,12 @@ Result<Bytes> PlainFile::read(ByteRange range, Buffer& memory) const {
   const auto too_short = [&] { return loss("{} is damaged: it is cut short", path_.native()); };
   if (range.end > size_) {
     return too_short();
+  }
+  if (worker_) {
+    PLUCK_CHECK(memory.size() >= range.size());
+    PLUCK_TRY(worker_->call({FolderCall::Kind::read, path_, number_there_, range},
+                            memory.span().first(range.size())));
+    return memory.share(0, range.size());
   }
   const uint64_t lead = range.begin % block_bytes;
   const uint64_t needed = lead + range.size();

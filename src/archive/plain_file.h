@@ -7,6 +7,8 @@
 
 namespace pluck {
 
+class FolderWorker;
+
 /// An open file of an archive. Errors name it, and are of the kind `lost` only if it is missing or too
 /// short. A file that cannot be read may be sound, as when its server is out for a moment.
 class PlainFile {
@@ -45,6 +47,8 @@ class PlainFile {
 
  private:
   PlainFile(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  static Result<PlainFile> open_in(std::shared_ptr<FolderWorker> worker, const std::filesystem::path& path,
+                                   bool past_cache);
   /// Says whether that has changed anything. Not every file system can, and none can at every offset.
   bool pass_by_cache(bool passes) const;
   tl::unexpected<Error> error(std::string_view verb) const;
@@ -52,6 +56,8 @@ class PlainFile {
   std::filesystem::path path_;
   int descriptor_;
   uint64_t size_ = 0;
+  std::shared_ptr<FolderWorker> worker_;  ///< If that has it open, in place of this process.
+  uint64_t number_there_ = 0;
 };
 
 }  // namespace pluck

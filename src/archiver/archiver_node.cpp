@@ -4,6 +4,7 @@
 
 #include "archiver/dealt_work.h"
 #include "archiver/folder_watch.h"
+#include "archiver/scrubber.h"
 
 namespace pluck {
 namespace {
@@ -22,11 +23,13 @@ std::string name_of(VolumeId volume) {
 
 class ArchiverNode final : public Machine {
  public:
-  ArchiverNode(World& world, ArchiveWork& work, const Config& config, const Node& self)
+  ArchiverNode(World& world, ArchiveWork& work, const Config& config, const Node& self,
+               ArchiveScrubber* scrubber)
       : world_(world),
         work_(work),
         config_(config),
         self_(self),
+        scrubber_(scrubber),
         exchange_(world, work, config, self),
         folders_(work, config, orders_) {}
 
@@ -46,6 +49,11 @@ class ArchiverNode final : public Machine {
       }
     }
     exchange_.step();
+    if (scrubber_ != nullptr) {
+      for (const std::string& note : scrubber_->step(world_.now(), orders_, folders_.is_fit())) {
+        raise(damage_, note, damage_alarm_length);
+      }
+    }
     return world_.now() + tick;
   }
 
@@ -126,6 +134,9 @@ class ArchiverNode final : public Machine {
     if (world_.now() < damage_.until) {
       report.alarms.push_back(damage_.text);
     }
+    if (const auto fault = scrubber_ != nullptr ? scrubber_->alarm() : std::nullopt) {
+      report.alarms.push_back(*fault);
+    }
     world_.send(peer, report);
   }
 
@@ -193,6 +204,7 @@ class ArchiverNode final : public Machine {
   ArchiveWork& work_;
   const Config& config_;
   const Node& self_;
+  ArchiveScrubber* scrubber_;  ///< Null where the folders are not real.
   std::optional<Peer> leader_;
   ArchiveOrders orders_;
   TaskExchange exchange_;
@@ -208,8 +220,8 @@ class ArchiverNode final : public Machine {
 }  // namespace
 
 std::unique_ptr<Machine> make_archiver_node(World& world, ArchiveWork& work, const Config& config,
-                                            const Node& self) {
-  return std::make_unique<ArchiverNode>(world, work, config, self);
+                                            const Node& self, ArchiveScrubber* scrubber) {
+  return std::make_unique<ArchiverNode>(world, work, config, self, scrubber);
 }
 
 }  // namespace pluck

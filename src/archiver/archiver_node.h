@@ -9,8 +9,10 @@
 
 namespace pluck {
 
+class ArchiveScrubber;
+
 /// All arguments must outlive it.
 std::unique_ptr<Machine> make_archiver_node(World& world, ArchiveWork& work, const Config& config,
-                                            const Node& self);
+                                            const Node& self, ArchiveScrubber* scrubber = nullptr);
 
 }  // namespace pluck

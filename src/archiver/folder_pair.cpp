@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 /// With a folder that was used earlier, and may hang.
 constexpr Duration patience = 3s;
+constexpr Duration try_lock_every = 100ms;
 
 /// It keeps symbolic links, which a site may point elsewhere later.
 Result<fs::path> absolute_folder(const fs::path& folder) {
@@ -220,12 +221,16 @@ Result<std::unique_ptr<RunLock>> RunLock::take(std::span<const ArchiveFolder> fo
 void RunLock::lock(const fs::path& run_folder, const OnNote& on_note) {
   const fs::path file = run_folder.parent_path() / fmt::format(".{}.lock", run_folder.filename().native());
   for (int descriptor = 0; (descriptor = open_lock_file(file)) >= 0; close(descriptor)) {
-    const bool was_held = flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-    if (was_held) {
-      on_note(fmt::format("Waiting for another `pluck archive` that is at work in {}.", run_folder.native()));
-      flock(descriptor, LOCK_EX);
+    Duration waited{};
+    for (; flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; waited += try_lock_every) {
+      // So the wait is not taken for a folder that hangs.
+      if (waited % 1min == 0s) {
+        on_note(
+            fmt::format("Waiting for another `pluck archive` that is at work in {}.", run_folder.native()));
+      }
+      std::this_thread::sleep_for(try_lock_every);
     }
-    if (!was_held || is_still_at(file, descriptor)) {
+    if (waited == 0s || is_still_at(file, descriptor)) {
       held_.emplace_back(file, descriptor);
       return;
     }

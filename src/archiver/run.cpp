@@ -1,6 +1,7 @@
 #include "archiver/run.h"
 
 #include "archiver/archiver_node.h"
+#include "archiver/scrubber.h"
 #include "archiver/worker_processes.h"
 #include "note/note_file.h"
 
@@ -10,7 +11,8 @@ Result<> run_archiver(const Config& config, const Node& self, const std::filesys
   const auto world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
   const std::unique_ptr<ArchiveWork> work = make_worker_processes(**world, config, config_file);
-  run_with_note(**world, config, self, *make_archiver_node(**world, *work, config, self));
+  ArchiveScrubber scrubber(config, self);
+  run_with_note(**world, config, self, *make_archiver_node(**world, *work, config, self, &scrubber));
   return {};
 }
 

@@ -1,10 +1,9 @@
 #include "check/archive_checks.h"
 
 #include <cmath>
-#include <future>
-#include <thread>
 
 #include "archiver/archive_tasks.h"
+#include "archiver/work_apart.h"
 #include "client/client.h"
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
@@ -14,16 +13,14 @@ namespace {
 
 constexpr std::string_view topic = "archive";
 
-Result<TaskResult> look_at_folders(const Config& config, const std::vector<ArchiveFolder>& marks) {
-  std::packaged_task<Result<TaskResult>()> look([config, marks] {
+Result<Bytes> look_at_folders(const Config& config, const std::vector<ArchiveFolder>& marks) {
+  const auto look = [&](const WorkApart::Tell& /*tell*/) {
     TaskHelp help;
-    return do_task(config, {marks, CheckFolders{}}, help);
-  });
-  std::future<Result<TaskResult>> answer = look.get_future();
-  std::thread(std::move(look)).detach();
-  return answer.wait_for(archive_patience) == std::future_status::ready
-             ? answer.get()
-             : failure("one of its folders has not answered for {:g} s", seconds(archive_patience));
+    return do_task(config, {marks, CheckFolders{}}, help).map([](const TaskResult& /*seen*/) {
+      return Bytes();
+    });
+  };
+  return WorkApart{look, archive_patience}.run();
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 // pluck archive
 #include <csignal>
 
+#include "archive/folder_worker.h"
 #include "archiver/archive_run.h"
+#include "archiver/scrubber.h"
+#include "archiver/work_apart.h"
 #include "archiver/worker_processes.h"
 #include "cli/copy_options.h"
 #include "core/wording.h"
@@ -62,7 +65,18 @@ void print_text(const ArchiveReport& report) {
   }
 }
 
-Result<> archive_command(const Config& config, ArchiveOptions options, bool json) {
+/// A sync of gigabytes may take minutes.
+constexpr Duration patience = 10min;
+
+struct ToldProgress {
+  std::string doing;
+  uint64_t records = 0;
+  uint64_t bytes = 0;
+};
+
+Result<Bytes> archive_in_worker(const Config& config, ArchiveOptions options, const WorkApart::Tell& tell) {
+  PLUCK_TRY(check_is_no_file("first", options.folders[0]));
+  PLUCK_TRY(check_is_no_file("second", options.folders[1]));
   std::signal(SIGXFSZ, SIG_IGN);  // So that `ulimit -f` gives a message.
   // The file's word on its own two folders holds here too.
   const auto is_same = [](const std::filesystem::path& one, const std::filesystem::path& other) {
@@ -71,15 +85,29 @@ Result<> archive_command(const Config& config, ArchiveOptions options, bool json
   };
   options.same_filesystem |= config.archive.same_filesystem &&
                              std::ranges::is_permutation(options.folders, config.archive.dirs, is_same);
-  ProgressReport progress;
-  options.on_progress = [&](const ArchiveProgress& now) { progress.show(now.doing, now.records, now.bytes); };
-  options.on_note = [&](const std::string& note) {
-    progress.clear();
-    fmt::print(stderr, "{}\n", note);
+  options.on_progress = [&](const ArchiveProgress& now) {
+    tell(encode(ToldProgress{std::string(now.doing), now.records, now.bytes}));
   };
-  const Result<ArchiveReport> report = archive_run(config, options);
+  options.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
+  return archive_run(config, options).map([](const ArchiveReport& report) { return encode(report); });
+}
+
+Result<> archive_command(const Config& config, const ArchiveOptions& options, bool json) {
+  ProgressReport progress;
+  WorkApart apart{std::bind_front(archive_in_worker, std::cref(config), options), patience};
+  apart.on_news = [&](const Bytes& news) {
+    const ToldProgress now = decode<ToldProgress>(news.view()).value();
+    progress.show(now.doing, now.records, now.bytes);
+  };
+  apart.on_output = [&](std::string_view text) {
+    progress.clear();
+    fmt::print(stderr, "{}", text);
+  };
+  const Result<Bytes> report = apart.run();
   progress.clear();
-  return report.map(json ? print_json : print_text);
+  return report.map([&](const Bytes& bytes) {
+    (json ? print_json : print_text)(decode<ArchiveReport>(bytes.view()).value());
+  });
 }
 
 void describe(CommandLine& line) {
@@ -88,8 +116,8 @@ void describe(CommandLine& line) {
   CLI::App& command =
       line.add("archive", "Write a stopped run to two folders, read both back, then free its disk space",
                [=](const Config& config) { return archive_command(config, *options, *json); });
-  add_folder(command, "first", options->folders[0], "A folder that exists");
-  add_folder(command, "second", options->folders[1], "Another, on another disk");
+  add_unvisited_folder(command, "first", options->folders[0], "A folder that exists");
+  add_unvisited_folder(command, "second", options->folders[1], "Another, on another disk");
   add_integer<uint32_t>(command, "--run", "The run (default: the latest)", [=](uint32_t run) {
     options->run = RunNumber{run};
   })->type_name("N");
@@ -110,6 +138,9 @@ void describe(CommandLine& line) {
       ->type_name("SIZE");
 
   line.add_without_config(archive_worker_command, "Do one task for an archiver", work_for_archiver).group("");
+  line.add_without_config(scrub_worker_command, "Read volumes again for an archiver", serve_scrubber)
+      .group("");
+  line.add_without_config(reading_worker_command, "Read folders for a reader", serve_reader).group("");
 }
 
 const Registration registration(describe);

@@ -26,16 +26,26 @@ std::optional<double> bytes_in(const std::string& size) {
 
 }  // namespace
 
+Result<> check_is_no_file(const std::string& name, const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return folder.empty() || (exists(folder, ignored) && !is_directory(folder, ignored))
+             ? bad_input("{}: {:?} is not a folder", name, folder.native())
+             : Result<>();
+}
+
+CLI::Option* add_unvisited_folder(CLI::App& command, const std::string& name, std::filesystem::path& folder,
+                                  const std::string& purpose) {
+  const auto take = [&folder](const std::string& text) { folder = text; };
+  return command.add_option_function<std::string>(name, take, purpose)->required()->type_name("DIR");
+}
+
 void add_folder(CLI::App& command, const std::string& name, std::filesystem::path& folder,
                 const std::string& purpose) {
-  const auto take = [name, &folder](const std::string& text) {
-    if (std::error_code ignored;
-        text.empty() || (std::filesystem::exists(text, ignored) && !std::filesystem::is_directory(text))) {
-      throw CLI::ValidationError(name, fmt::format("{:?} is not a folder", text));
+  add_unvisited_folder(command, name, folder, purpose)->each([name](const std::string& text) {
+    if (const Result<> checked = check_is_no_file(name, text); !checked) {
+      throw CLI::ValidationError(checked.error().message.substr(name.size() + 2));  // CLI11 adds the name.
     }
-    folder = text;
-  };
-  command.add_option_function<std::string>(name, take, purpose)->required()->type_name("DIR");
+  });
 }
 
 uint64_t parse_file_size(const std::string& text) {

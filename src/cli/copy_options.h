@@ -26,4 +26,9 @@ class ProgressReport {
   ProgressLine line_;
 };
 
+/// As add_folder(), for one that may hang. The caller checks it with the next.
+CLI::Option* add_unvisited_folder(CLI::App& command, const std::string& name, std::filesystem::path& folder,
+                                  const std::string& purpose);
+Result<> check_is_no_file(const std::string& name, const std::filesystem::path& folder);
+
 }  // namespace pluck

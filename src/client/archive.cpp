@@ -5,6 +5,8 @@
 
 #include <ranges>
 
+#include "archive/folder_worker.h"
+#include "archive/path_facts.h"
 #include "client/archived_summary.h"
 #include "core/standard_streams.h"
 #include "recall/bad_blocks.h"
@@ -13,6 +15,9 @@ namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Later calls wait for as long as it takes, as for a tape, since they can be abandoned.
+constexpr Duration patience_at_opening = 30s;
 
 std::string describe_all(const FolderSearch& search) {
   std::string text;
@@ -74,6 +79,7 @@ InArchive locate(const RunCandidate& candidate, const fs::path& folder, bool is_
   place->bad_blocks = std::make_shared<BadBlocks>(is_loose ? folder : run_path(folder, place->run));
   place->as_of = {candidate.newest.cluster, candidate.newest.era, {}};
   place->take_stock = [folder, loose = place->loose, newest = candidate.newest, has = candidate.has] {
+    const ReadingApart apart(folder);
     const FolderSearch search = search_in(folder, loose, newest.run, SearchDepth::all);
     std::vector<FoundVolume> volumes = search.volumes.value_or(std::vector<FoundVolume>());
     std::erase_if(volumes, std::not_fn(has));
@@ -86,6 +92,7 @@ InArchive locate(const RunCandidate& candidate, const fs::path& folder, bool is_
 
 Result<std::unique_ptr<Archive>> Archive::open(ArchiveAddress address) {
   occupy_closed_streams();
+  const ReadingApart apart(address.folder, patience_at_opening);
   const Result<std::vector<RunNumber>> runs = archived_runs(address.folder);
   if (!runs) {
     return bad_input("{}", runs.error().message);
@@ -93,8 +100,7 @@ Result<std::unique_ptr<Archive>> Archive::open(ArchiveAddress address) {
   const Result<std::vector<FoundVolume>> loose =
       runs->empty() ? find_loose_volumes(address.folder) : std::vector<FoundVolume>();
   PLUCK_TRY(loose);
-  if (std::error_code ignored;
-      runs->empty() && loose->empty() && !fs::exists(address.folder / mark_file_name, ignored)) {
+  if (runs->empty() && loose->empty() && !look_at(address.folder / mark_file_name).exists()) {
     return bad_input("{} is no archive: it has no {}, no folder such as {}, and no volume with its {}",
                      address.folder.native(), mark_file_name, run_path({}, RunNumber{1}).native(),
                      manifest_file_name);
@@ -126,6 +132,7 @@ std::vector<RunCandidate> Archive::candidates_in(const FolderSearch& search) con
 }
 
 Result<std::vector<RunSummary>> Archive::runs() {
+  const ReadingApart apart(address_.folder, Duration::max(), [this] { look(); });
   const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   std::vector<RunSummary> summaries;
@@ -147,6 +154,7 @@ Result<std::vector<RunSummary>> Archive::runs() {
 }
 
 Result<RunNumber> Archive::latest_run() {
+  const ReadingApart apart(address_.folder, Duration::max(), [this] { look(); });
   const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   for (const RunNumber run : *numbers | std::views::reverse) {
@@ -165,6 +173,7 @@ Result<RunNumber> Archive::latest_run() {
 }
 
 Result<RunInfo> Archive::find_run(RunNumber run) {
+  const ReadingApart apart(address_.folder, Duration::max(), [this] { look(); });
   const std::string& folder = address_.folder.native();
   const FolderSearch search = search_for(run, SearchDepth::newest);
   PLUCK_TRY(search.volumes);
@@ -248,6 +257,7 @@ Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchiv
 
 Result<Head> Archive::head_for(const RunInfo& run) {
   PLUCK_CHECK(run.stands_alone());
+  const ReadingApart apart(address_.folder, Duration::max(), [this] { look(); });
   const Result<Page> page =
       Shelves(address_.folder).of(run.archive->volumes).read_page(run.head, run.head_place.page);
   PLUCK_TRY(page);

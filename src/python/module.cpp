@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "archive/worker_process.h"
 #include "client/run_search.h"
 #include "config/load.h"
 #include "output/livetime_json.h"
@@ -164,6 +165,7 @@ PYBIND11_MODULE(_native, module) {
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   pybind11::register_local_exception_translator(pluck::translate);
   module.attr("MAX_LISTED") = pluck::max_listed;
+  module.def("set_worker_program", [](const std::string& path) { pluck::set_worker_program(path); });
   pluck::bind_read_targets(module);
   pluck::bind_target(module);
   pluck::bind_stream<pluck::RecordStream>(module, "RecordStream", &pluck::open_stream);

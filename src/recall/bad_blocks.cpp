@@ -30,20 +30,12 @@ bool can_read_an_end(const fs::path& path) {
   return file && file->size() > 0 && (file->read({0, 1}) || file->read({file->size() - 1, file->size()}));
 }
 
-bool can_read_any_like(const fs::path& file, const fs::path& folder) {
-  using enum fs::directory_options;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, follow_directory_symlink | skip_permission_denied,
-                                              error);
-       !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    if (entry.depth() > 0) {
-      entry.disable_recursion_pending();
-    }
-    if (are_of_one_kind(file, *entry) && can_read_an_end(*entry)) {
-      return true;
-    }
-  }
-  return false;
+bool can_read_any_like(const fs::path& file, const fs::path& folder, bool looks_deeper = true) {
+  return std::ranges::any_of(
+      names_in(folder).value_or(std::vector<std::string>()), [&](const std::string& name) {
+        return are_of_one_kind(file, name) ? can_read_an_end(folder / name)
+                                           : looks_deeper && can_read_any_like(file, folder / name, false);
+      });
 }
 
 }  // namespace

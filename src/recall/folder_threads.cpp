@@ -4,6 +4,8 @@
 #include <mutex>
 #include <thread>
 
+#include "archive/folder_worker.h"
+
 namespace pluck {
 namespace {
 
@@ -36,10 +38,14 @@ struct FolderThreads::Thread {
   void run(const std::filesystem::path& folder) {
     std::unique_lock lock(mutex);
     while (!jobs.empty()) {
+      auto apart = std::make_unique<ReadingApart>(folder);
       auto shelves = std::make_unique<Shelves>(folder);
       work_off(*shelves, lock);
       // Closing a file may hang too.
-      unlocked(lock, [&] { shelves.reset(); });
+      unlocked(lock, [&] {
+        shelves.reset();
+        apart.reset();
+      });
     }
     is_running = false;
     changed.notify_all();

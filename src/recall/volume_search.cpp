@@ -6,6 +6,8 @@
 #include <set>
 #include <thread>
 
+#include "archive/folder_worker.h"
+#include "archive/path_facts.h"
 #include "recall/bad_blocks.h"
 #include "recall/folder_reader.h"
 
@@ -91,6 +93,7 @@ Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volum
   if (!newest.manifest) {
     return {};
   }
+  const ReadingApart apart(newest.folder);
   const RunInfo& run = newest.manifest->run;
   Lineage lineage = newest_page_of_era(newest, volumes).value_or(Page{}).header.state.lineage;
   const auto lacks_eras_of_run = [&] {
@@ -135,9 +138,10 @@ std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const F
 }  // namespace
 
 FolderSearch search_folder(const fs::path& folder, RunNumber run, SearchDepth depth) {
-  if (std::error_code error; !fs::is_directory(folder, error)) {
-    return {folder,
-            failure("cannot read {}: {}", folder.native(), error ? error.message() : "it is no folder")};
+  if (const PathFacts facts = look_at(folder); !facts.is_folder()) {
+    return {folder, failure("cannot read {}: {}", folder.native(),
+                            facts.exists() ? "it is no folder"
+                                           : std::generic_category().message(static_cast<int>(facts.error)))};
   }
   const auto load = [&](const std::vector<VolumeName>& names) {
     std::vector<FoundVolume> volumes;
@@ -165,7 +169,7 @@ Result<std::vector<FoundVolume>> find_loose_volumes(const fs::path& folder) {
   std::vector<FoundVolume> volumes;
   for (const std::string& name : *names) {
     const fs::path path = name.empty() ? folder : folder / name;
-    if (std::error_code ignored; fs::exists(path / manifest_file_name, ignored)) {
+    if (look_at(path / manifest_file_name).exists()) {
       const Result<VolumeManifest> manifest = load_manifest_in(path);
       volumes.push_back({folder, path, manifest ? manifest->name : VolumeName{}, manifest});
     }
@@ -178,8 +182,11 @@ std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunN
   std::vector<std::future<FolderSearch>> answers;
   std::vector<FolderSearch> searches;
   for (const fs::path& folder : folders) {
-    std::packaged_task<FolderSearch()> task(
-        [folder, run, depth] { return search_folder(folder, run, depth); });
+    std::packaged_task<FolderSearch()> task([folder, run, depth, patience] {
+      // It outlasts the wait below.
+      const ReadingApart apart(folder, std::min<Duration>(patience, 24h) + patience_with_spare);
+      return search_folder(folder, run, depth);
+    });
     answers.push_back(task.get_future());
     std::thread(std::move(task)).detach();
     searches.push_back({folder, failure("{} does not answer", folder.native())});

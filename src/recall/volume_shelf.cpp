@@ -1,10 +1,9 @@
 #include "recall/volume_shelf.h"
 
-#include <sys/stat.h>
-
 #include <numeric>
 #include <ranges>
 
+#include "archive/path_facts.h"
 #include "recall/bad_blocks.h"
 
 namespace pluck {
@@ -17,10 +16,9 @@ constexpr size_t near_volumes = 2;
 
 /// Zeros if it is not there.
 std::array<int64_t, 4> state_of_folder(const std::filesystem::path& folder) {
-  struct stat facts{};
-  stat(folder.c_str(), &facts);
-  return {static_cast<int64_t>(facts.st_dev), static_cast<int64_t>(facts.st_ino), facts.st_ctim.tv_sec,
-          facts.st_ctim.tv_nsec};
+  const PathFacts facts = look_at(folder);
+  return {static_cast<int64_t>(facts.device), static_cast<int64_t>(facts.inode),
+          static_cast<int64_t>(facts.changed_ns)};
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "archive/file_check.h"
+#include "archive/folder_worker.h"
+#include "archive/path_facts.h"
 
 namespace pluck {
 namespace {
@@ -17,7 +19,7 @@ void check_marks(std::span<const RunVolumes::File> files, Faults& faults) {
   std::set<std::filesystem::path> folders;
   for (const RunVolumes::File& file : files) {
     const std::filesystem::path& folder = file.volume->folder;
-    if (std::error_code ignored; folders.insert(folder).second && exists(folder / mark_file_name, ignored)) {
+    if (folders.insert(folder).second && look_at(folder / mark_file_name).exists()) {
       read_mark(folder).map_error([&](const Error& error) { faults.add(error.message); });
     }
   }
@@ -27,8 +29,7 @@ void check_copies_are_two(std::span<const RunVolumes::File> files, Faults& fault
   std::map<std::pair<VolumeName, std::string_view>, std::string_view> paths;
   for (const RunVolumes::File& file : files) {
     const auto [first, is_first] = paths.try_emplace({file.volume->name, file.listed->name}, file.path);
-    if (std::error_code ignored;
-        !is_first && std::filesystem::equivalent(first->second, file.path, ignored)) {
+    if (!is_first && look_at(first->second).is_same_file(look_at(file.path))) {
       faults.add(fmt::format("{} and {} are one file, so they are only one copy", first->second, file.path));
     }
   }
@@ -41,6 +42,7 @@ VerifyReport audit_volumes(const RunVolumes& volumes, VerifyPart part) {
   std::vector<std::optional<Result<>>> verdicts(files.size());
   std::atomic<size_t> taken = 0;
   const auto check_files = [&] {
+    const ReadingApart apart("the archive");
     for (size_t place = 0; (place = part.index + taken++ * part.count) < files.size();) {
       verdicts[place] =
           check_volume_file(files[place].path, *files[place].listed).map([](const SoundFile& /*sound*/) {});
@@ -50,6 +52,7 @@ VerifyReport audit_volumes(const RunVolumes& volumes, VerifyPart part) {
   std::ranges::generate(threads, [&] { return std::async(std::launch::async, check_files); });
   std::ranges::for_each(threads, &std::future<void>::get);
 
+  const ReadingApart apart("the archive");
   VerifyReport report;
   check_marks(files, report.faults);
   check_copies_are_two(files, report.faults);

@@ -1,15 +1,18 @@
 """An archive's folders may be on file servers, and one that fails spoils nothing beside it."""
 
 import errno
+import signal
+import subprocess
+import sys
 
 import h5py
 
 from harness import archives, blobs
 from harness.client import decision
+from harness.cluster import BINARY
 from harness.file_server import FileServer, HidingServer, read_first
 from harness.freeing import wait_until_freed
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from harness.processes import is_alive
 from harness.waiting import eventually
 from test_archivers import SHORT_VOLUMES
@@ -22,7 +25,6 @@ def with_a_stopped_run(running):
     return cluster
 
 
-@open_bug(952, "a hanging FUSE folder keeps processes from ending")
 def test_a_reader_ends_beside_a_folder_that_hangs(running, cleanup):
     cluster = with_a_stopped_run(running)
     servers = [FileServer(cluster.root / name, cleanup) for name in "ab"]
@@ -30,12 +32,34 @@ def test_a_reader_ends_beside_a_folder_that_hangs(running, cleanup):
     eventually(lambda: not blobs.packs(cluster, 1), "the packs to be freed")
     with read_first(servers).hanging():
         reader = cluster.spawn("get", "--run", 1, "--json", 3)
-        with known_bug():
-            eventually(lambda: reader.poll() is not None, "`get` to end", cluster.allow(10))
+        eventually(lambda: reader.poll() is not None, "`get` to end", cluster.allow(10))
     assert reader.returncode == 0
 
 
-@open_bug(952, "a hanging FUSE folder keeps processes from ending")
+def test_a_python_reader_can_end_while_its_folder_hangs(running, cleanup):
+    cluster = with_a_stopped_run(running)
+    server = FileServer(cluster.root / "a", cleanup)
+    archives.archive(cluster, pair := archives.folders(cluster))
+    command = [sys.executable, "-c", "import pluck, sys; pluck.Archive(sys.argv[1]).runs()", pair[0]]
+    with server.hanging():
+        reader = subprocess.Popen(command, cwd=BINARY.with_name("python"), stdout=subprocess.PIPE)
+        eventually(server.has_requests, "the reader to hang")
+        reader.terminate()
+        reader.communicate(timeout=cluster.allow(10))
+
+
+def test_the_archive_command_can_end_in_a_folder_that_begins_to_hang(running, cleanup):
+    cluster = with_a_stopped_run(running)
+    server = FileServer(cluster.root / "a", cleanup)
+    command = archives.held_before_rename(cluster, 3, pair := archives.folders(cluster))
+    with server.hanging():
+        command.send_signal(signal.SIGCONT)
+        eventually(server.has_requests, "the command to hang")
+        command.terminate()
+        command.communicate(timeout=cluster.allow(10))
+    archives.archive(cluster, pair)
+
+
 def test_a_leader_that_has_looked_into_a_hanging_folder_can_end(configured, cleanup):
     cluster = configured(settings=SHORT_VOLUMES, **SMALL)
     servers = [FileServer(cluster.root / name, cleanup) for name in "ab"]
@@ -49,8 +73,7 @@ def test_a_leader_that_has_looked_into_a_hanging_folder_can_end(configured, clea
     with read_first(servers).hanging():
         cluster.submit(line, timeout=20)
         cluster.spawn("down", "--force", "--timeout", 2)
-        with known_bug():
-            eventually(lambda: not is_alive(leader), "the leader to end", cluster.allow(12))
+        eventually(lambda: not is_alive(leader), "the leader to end", cluster.allow(12))
 
 
 def test_a_wrong_write_in_one_folder_leaves_the_other_a_sound_index(running, cleanup):

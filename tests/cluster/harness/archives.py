@@ -1,13 +1,14 @@
 """Reads archives by docs/reference/archive-format.md alone, and runs `pluck archive` with faults."""
 
 import json
-import os
 import struct
 import subprocess
 import zlib
 
+from . import processes
 from .blobs import stored_blobs
 from .disks import compiled, preloading
+from .waiting import eventually
 
 ENTRY = struct.Struct("<QQQQQII")
 
@@ -33,11 +34,25 @@ def faults(**switches):
 
 
 def held_before_rename(cluster, number, pair, *options, **switches):
-    """The process, stopped before it gives a file its name for that time, or None if it ends before."""
+    """The process, with its worker stopped before that many files have names, or None if it ends before.
+
+    Signals go to both, as a terminal's do.
+    """
     env = faults(stop_at_rename=number, **switches)
     process = cluster.spawn(*arguments(pair, *options), env=env, stderr=subprocess.PIPE)
-    waited = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-    if waited.si_code == os.CLD_STOPPED:
+    held = []
+
+    def is_held_or_over():
+        held.extend(filter(processes.is_paused, processes.children_of(process.pid)))
+        return held or process.poll() is not None
+
+    def send_signal(number):
+        if process.poll() is None:
+            processes.send([process.pid, *held], number)
+
+    eventually(is_held_or_over, "`pluck archive` to stop")
+    if held:
+        process.send_signal = send_signal
         return process
     assert process.wait() == 0, process.stderr.read()
     return None

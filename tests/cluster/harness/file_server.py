@@ -42,6 +42,9 @@ class FileServer(FuseView):
                 for request in requests:
                     self._handle(request)
 
+    def has_requests(self):
+        return bool(self._unanswered)
+
     def _handle(self, request):
         with self._lock, contextlib.suppress(FileNotFoundError):  # Nobody waits for that answer any more.
             if self._unanswered is None:

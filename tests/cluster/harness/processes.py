@@ -40,12 +40,16 @@ def parent_of(pid):
     return int(_read(pid, "stat").rpartition(b") ")[2].split()[1])
 
 
+def children_of(pid):
+    return list(map(int, _read(pid, f"task/{pid}/children").split()))
+
+
 def started_in(root):
     """All inherit PLUCK_TEST but etcd, which is a child of one that does, and dies with it."""
     pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     mark = b"PLUCK_TEST=" + bytes(root)
     marked = [pid for pid in pids if mark in _read(pid, "environ").split(b"\0")]
-    children = [int(child) for pid in marked for child in _read(pid, f"task/{pid}/children").split()]
+    children = [child for pid in marked for child in children_of(pid)]
     return marked + list(filter(_is_etcd, children))
 
 
