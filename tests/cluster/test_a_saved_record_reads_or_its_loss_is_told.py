@@ -165,7 +165,6 @@ def archive_a_run(configured):
     return cluster, pack, files
 
 
-@open_bug(933, "nothing reads an archived volume again")
 def test_rot_in_one_archive_folder_is_mended_or_told(configured):
     cluster, pack, (file, _) = archive_a_run(configured)
     cluster.down()
@@ -176,15 +175,12 @@ def test_rot_in_one_archive_folder_is_mended_or_told(configured):
         alarms = str(cluster.status()["alarms"])
         return pack in file.read_bytes() or file.parent.name in alarms or "damaged" in alarms
 
-    with known_bug():
-        eventually(is_mended_or_told, "a repair or an alarm", 8)
+    eventually(is_mended_or_told, "a repair or an alarm", 8)
 
 
-@open_bug(934, "a file without its index gives none of its packs")
 def test_the_last_copy_of_a_file_gives_its_packs_without_its_index(configured):
     cluster, _, (lost, cut) = archive_a_run(configured)
     (entry,) = (file for file in archives.manifest(cut.parent)["files"] if file["name"] == cut.name)
     lost.unlink()
     os.truncate(cut, entry["size"] - 16 - entry["blobs"] * archives.ENTRY.size)
-    with known_bug():
-        assert len(readable(cluster)) == 4
+    assert len(readable(cluster)) == 4
