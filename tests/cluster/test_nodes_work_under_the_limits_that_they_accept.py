@@ -11,7 +11,6 @@ from harness import archives
 from harness.descriptors import NOFILE
 from harness.disks import stored_bytes
 from harness.histories import SMALL, STORAGE
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from harness.web import Site
 from test_archivers import ARCHIVE
