@@ -443,6 +443,9 @@ void StorageView::on_close(StorageId node) {
 }
 
 void StorageView::on_any_message(StorageId node) {
+  if (silence(node) >= unusable_silence) {
+    assured_.reset();
+  }
   links_[node.value].silent_since = links_[node.value].asked ? std::optional(listened()) : std::nullopt;
 }
 

@@ -6,7 +6,6 @@ from checker.detector import MS, SECOND, Detector
 from harness import archives, processes
 from harness.client import decision
 from harness.freeing import wait_until_freed
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_archivers import archiving  # noqa: F401
 
@@ -30,7 +29,6 @@ def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tap
     assert client.heard("saved"), client.heard("unknown", "refused")
 
 
-@open_bug(977, "empty disks are called full after a short stall", always_shows=False)
 def test_empty_disks_are_not_called_full_after_a_stall(archiving):  # noqa: F811
     cluster, _ = archiving(detector=Detector(modules=2))
     pids, begin, length_s = cluster.pids(*cluster.names("storage")), now(), 14
@@ -39,5 +37,4 @@ def test_empty_disks_are_not_called_full_after_a_stall(archiving):  # noqa: F811
         time.sleep(length_s)
     client.transcript()
     assert client.heard("saved")
-    with known_bug():
-        assert not [event for event in client.heard("refused") if "storage is full" in event["detail"]]
+    assert not [event for event in client.heard("refused") if "storage is full" in event["detail"]]

@@ -232,6 +232,26 @@ TEST(Space, AFullDiskStillTakesPagesUntilARunIsReleased) {
   fill_and_release(storage);
 }
 
+TEST(Space, ComesBackWithTheNodesFirstAnswersAfterAStall) {
+  SimulatedStorage storage;
+  const BlobStore& store = *storage.client->blobs;
+  storage.put(pack_of(1), 100);
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.world(node).pause();
+  }
+  storage.start_put(page_at(1, 1), 100);
+  storage.loop.run_for(3s);
+  ASSERT_EQ(store.free_bytes(), 0);
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.world(node).resume();
+  }
+  for (int step = 0; step < 10'000 && !store.can_store(BlobKind::page); ++step) {
+    ASSERT_EQ(store.free_bytes(), 0);
+    storage.loop.run_for(100us);
+  }
+  EXPECT_GT(store.free_bytes(), 0);
+}
+
 TEST(Space, AQuotaIsLikeASmallerDisk) {
   SimulatedStorage storage("abc", 1, 8U << 20);
   fill_and_release(storage);
