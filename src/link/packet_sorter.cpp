@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t bookkeeping_bytes = 128;
 /// A few of the largest packets, for links that send less than that in their patience.
 constexpr uint64_t spare_bytes = 256U << 10;
+/// Of samples that arrive. A pause of this process or of the network says nothing about the boards.
 constexpr Duration contest_memory = 1s;
 
 uint64_t bytes_in(const Geometry& geometry, Duration length) {
@@ -25,6 +26,7 @@ PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index
       patience_(patience),
       usual_held_bytes_(bytes_in(layout.geometry, 3 * patience) + spare_bytes),
       max_held_bytes_(usual_held_bytes_ + layout.slots * (layout.frame_bytes + bookkeeping_bytes)),
+      contest_samples_(contest_memory / layout.geometry.sample_period),
       scratch_(layout.frame_bytes) {}
 
 void PacketSorter::add(const LinkPacket& packet, HostTime now, Duration queued) {
@@ -33,7 +35,7 @@ void PacketSorter::add(const LinkPacket& packet, HostTime now, Duration queued) 
     left_out_.clear();
   });
   if (verdict == LinkClock::Verdict::repeated) {
-    compare_with_ring(packet.range.begin, packet.samples, now.steady);
+    compare_with_ring(packet.range.begin, packet.samples);
   }
   if (verdict != LinkClock::Verdict::kept) {
     return;
@@ -64,7 +66,7 @@ void PacketSorter::hold(const LinkPacket& packet, HostTime now, Instant arrived)
       held_.try_emplace(held_.end(), packet.range.begin, now.steady, arrived, std::pmr::string(&pool_))
           ->second;
   if (held_.size() == before) {
-    compare(packet.samples, held.samples(), now.steady);
+    compare(packet.samples, held.samples());
     health()[LinkCount::samples_repeated].add(std::min(held.bytes.size(), packet.samples.size()) /
                                               ring_.sample_bytes());
   } else {
@@ -84,9 +86,12 @@ void PacketSorter::hold(const LinkPacket& packet, HostTime now, Instant arrived)
 
 void PacketSorter::put(SampleIndex first, ByteView samples, HostTime now) {
   if (first < writer_.next()) {
-    compare_with_ring(first, samples, now.steady);
+    compare_with_ring(first, samples);
   }
-  if (now.steady < contested_until_) {
+  const bool is_contested = taken_ < contested_until_;
+  const SampleIndex end = first + static_cast<int64_t>(samples.size() / ring_.sample_bytes());
+  taken_ += SampleRange{std::max(first, writer_.next()), end}.size();
+  if (is_contested) {
     leave_out(first, samples, now);
   } else {
     writer_.put(first, samples, now);
@@ -103,35 +108,35 @@ void PacketSorter::leave_out(SampleIndex first, ByteView samples, HostTime now) 
 }
 
 /// It looks at the last frame that has been passed, since the gap of a contradiction lies before that.
-void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples, Instant now) {
+void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples) {
   const uint64_t each = ring_.sample_bytes();
   const SampleIndex end = std::min(writer_.next(), first + static_cast<int64_t>(samples.size() / each));
   if (const auto known = left_out_.lower_bound(first); known != left_out_.end() && known->first < end) {
     if (checksum(samples.subspan((known->first - first) * each, each)) != known->second) {
-      note_contradiction(end - first, now);
+      note_contradiction(end - first);
     }
     return;
   }
   for (SampleRange part{std::max(first, start_of_frame(end - 1)), end}; !part.empty(); ++part.begin) {
     if (const int64_t known = ring_.copy(part, scratch_.data()); known > 0) {
-      compare(samples.subspan((part.begin - first) * each), std::span(scratch_).first(known * each), now);
+      compare(samples.subspan((part.begin - first) * each), std::span(scratch_).first(known * each));
       return;
     }
   }
 }
 
-void PacketSorter::compare(ByteView samples, ByteView known, Instant now) {
+void PacketSorter::compare(ByteView samples, ByteView known) {
   if (const size_t both = std::min(known.size(), samples.size());
       std::memcmp(known.data(), samples.data(), both) != 0) {
-    note_contradiction(both / ring_.sample_bytes(), now);
+    note_contradiction(both / ring_.sample_bytes());
   }
 }
 
 /// Other values for the same count show two boards that cannot be told apart. Each such packet leaves a gap,
 /// and from the second on nothing is written, until they have not contradicted each other for a while (R5).
-void PacketSorter::note_contradiction(uint64_t samples, Instant now) {
+void PacketSorter::note_contradiction(uint64_t samples) {
   health()[LinkCount::samples_misstamped].add(samples);
-  if (now < std::exchange(contradicted_until_, now + contest_memory)) {
+  if (taken_ < std::exchange(contradicted_until_, taken_ + contest_samples_)) {
     contested_until_ = contradicted_until_;
   }
   writer_.break_stream();

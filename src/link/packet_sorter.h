@@ -43,9 +43,9 @@ class PacketSorter {
   void hold(const LinkPacket& packet, HostTime now, Instant arrived);
   void put(SampleIndex first, ByteView samples, HostTime now);
   void leave_out(SampleIndex first, ByteView samples, HostTime now);
-  void compare_with_ring(SampleIndex first, ByteView samples, Instant now);
-  void compare(ByteView samples, ByteView known, Instant now);
-  void note_contradiction(uint64_t samples, Instant now);
+  void compare_with_ring(SampleIndex first, ByteView samples);
+  void compare(ByteView samples, ByteView known);
+  void note_contradiction(uint64_t samples);
   void release(HostTime now, Instant held_by);
   void release_first(HostTime now);
 
@@ -59,8 +59,10 @@ class PacketSorter {
   std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
   std::pmr::map<SampleIndex, Held> held_{&pool_};  ///< By their first sample. All have the trusted offset.
   uint64_t held_bytes_ = 0;
-  Instant contradicted_until_;  ///< For a while after each contradiction,
-  Instant contested_until_;     ///< and after each that comes in that while.
+  int64_t contest_samples_;
+  int64_t taken_ = 0;               ///< All new samples so far, which is the measure of the next two.
+  int64_t contradicted_until_ = 0;  ///< For a while after each contradiction,
+  int64_t contested_until_ = 0;     ///< and after each that comes in that while.
   absl::btree_map<SampleIndex, Checksum>
       left_out_;                    ///< Of the trusted offset, as far back as the ring reaches.
   std::vector<std::byte> scratch_;  ///< One frame.

@@ -97,6 +97,22 @@ def wait_for_new_rings(cluster):
     time.sleep(1.5)
 
 
+def test_a_clash_of_like_boards_is_still_known_after_a_pause_of_the_link_process(running):
+    cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
+    with Board(cluster, lambda first: [frame_of(1, first)]) as board:
+        wait_for_a_complete_record(cluster)
+        board.packets = lambda first: [frame_of(2, first), frame_of(1, first - 2 * FRAME)]
+        time.sleep(3)
+        begin = now()
+        resume = cluster.pause("link-0")
+        begins = range(begin - 50 * MS, now() + 50 * MS, 2 * MS)
+        time.sleep(1.2)
+        resume()
+        cluster.submit(*(window(f"{t}", t, t + MS) for t in begins))
+    records = cluster.objects("get", "--run", 1, "--from", begins[0])
+    assert records and not [record["key"] for record in records if record["complete"]]
+
+
 def test_no_complete_record_has_a_like_boards_samples_once_the_clash_is_known(running):
     cluster = running(detector=DETECTOR, readouts=1, settings=UDP)
 

@@ -23,6 +23,12 @@ struct SorterTest : testing::Test {
     sorter.add({.count = count, .range = range, .samples = samples}, moment, queued);
   }
   void add(int64_t frame) { add(samples_of(start + frame)); }
+  void add_in_time(int64_t frame) {
+    const DetectorTime before = moment.clock;
+    set_clock(21 + frame);
+    pass(moment.clock - before);
+    add(frame);
+  }
   void pass(Duration time) {
     moment.steady += time;
     sorter.expire(moment);
@@ -53,6 +59,7 @@ struct SorterTest : testing::Test {
   PacketSorter sorter{rings.layout, rings.memory, 0, patience};
   HostTime moment;
   uint64_t boot = 1;
+  int64_t second = rings.config.detector.frames_in(1s);
 };
 
 TEST_F(SorterTest, AnyOrderWithRepeatsGivesAllFrames) {
@@ -123,24 +130,31 @@ TEST_F(SorterTest, NorIsABootBelievedForHavingBeenQueued) {
 TEST_F(SorterTest, WhileTwoBoardsContradictEachOtherNothingIsWritten) {
   add(samples_of(start), LinkId{1});
   add(samples_of(start), LinkId{1});
-  for (int64_t frame = 1; frame < 7; ++frame) {
-    add(frame);
+  for (int64_t frame = 1; frame <= second + 2; ++frame) {
+    add_in_time(frame);
   }
-  pass(long_silence);
-  add(7);
-  add(8);
-  EXPECT_EQ(readable(), (Frames{0, 7, 8}));
+  EXPECT_EQ(frames(LinkCount::samples_written), 3);
+  EXPECT_EQ(readable(second - 10), (Frames{second + 1, second + 2}));
+}
+
+TEST_F(SorterTest, AContestOutlastsAPause) {
+  add(samples_of(start), LinkId{1});
+  add(samples_of(start), LinkId{1});
+  pass(2 * long_silence);
+  for (int64_t frame = 1; frame < 7; ++frame) {
+    add(samples_of(start + frame), LinkId{1});
+  }
+  EXPECT_EQ(frames(LinkCount::samples_written), 1);
 }
 
 TEST_F(SorterTest, AContestIsSeenToGoOnThoughTheRingHasNothingOfIt) {
   add(samples_of(start), LinkId{1});
   add(samples_of(start), LinkId{1});
-  for (int64_t frame = 1; frame < 7; ++frame) {
-    pass(long_silence / 2);
-    add(frame);
+  for (int64_t frame = 1; frame < 3 * second; ++frame) {
+    add_in_time(frame);
     add(samples_of(start + frame), LinkId{1});
   }
-  EXPECT_EQ(readable(), (Frames{0}));
+  EXPECT_EQ(frames(LinkCount::samples_written), 1);
 }
 
 TEST_F(SorterTest, WhatIsHeldIsWrittenBeforeANewBootIsBelieved) {
