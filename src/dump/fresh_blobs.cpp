@@ -22,7 +22,8 @@ void FreshBlobs::put(const BlobId& id, std::vector<Bytes> parts, Checksum sum, S
 void FreshBlobs::review() {
   const Instant too_old = tools_.world.now() - tools_.config.ring_length();
   for (auto fresh = fresh_.begin(); fresh != fresh_.end() && again_ < most_again;) {
-    if (fresh->synced_at < too_old) {
+    // A twin needs no rings, and is all that its node has of the share.
+    if (fresh->synced_at < too_old && !fresh->twin_of) {
       fresh = fresh_.erase(fresh);
     } else if (census_.misses(fresh->blob, fresh->synced_at)) {
       store_again(*fresh);

@@ -128,6 +128,20 @@ TEST(Dump, ItsHeadAndTheTwinAreOnThreeDisks) {
   }
 }
 
+TEST(Dump, DoesNotWaitForTheOnlyNodeWithItsTwin) {
+  DumpRig rig;
+  const std::span<const Node> nodes = rig.config.nodes_of(Role::storage);
+  const uint32_t third = 3 - dump_places(rig.config, {}).front().second.value;
+  for (const Node& other : nodes) {
+    rig.network.cut(nodes[third].id, other.id);
+    rig.network.cut(other.id, nodes[third].id);
+  }
+  rig.order(0s, 2s);
+  ASSERT_FALSE(rig.gets_two_copies(3 * rig.config.ring_length()));
+  rig.world(third).crash();
+  expect_complete(rig);
+}
+
 TEST(ShareGaps, AShortenedListKeepsOneOfEachDumpThatHasAny) {
   const auto samples = [](int64_t begin, int64_t end) {
     return SampleRange{SampleIndex{begin}, SampleIndex{end}};
