@@ -38,7 +38,7 @@ The leader gives waiters up in four cases. In each, to wait would cost other dat
 
 - With an archive that has freed all it can, decisions have been refused for full disks for 5 s. Without an archive, or while it is out, the disks would be full anyway.
 - Waiters have half of the places for triggers, or for a node's windows, and places have been short for 5 s.
-- A dump was refused while only waiting dumps were open, and it lacks only one of their 16 slots, or they take as much room as it needs and the archive has nothing else to free. That dump stays refused, and its retry gets in.
+- A dump was refused while the open ones lacked nothing but the awaited nodes, and it lacks only one of their 16 slots, or they take as much room as it needs and the archive has nothing else to free. That dump stays refused, and its retry gets in.
 - The wait has kept 4 GiB of log. A trigger node that starts must read all of it before it can lead. Standbys that run have it in memory.
 
 To set that bound, one trigger waited while `pluck pulse` sent small ones on three other modules. Then all trigger nodes were killed, and one was started. These are single runs on a busy machine, with the pages in its cache.
@@ -54,6 +54,6 @@ By extrapolation, 4 GiB last 40 minutes at 20 kHz and over two hours at 200 Hz, 
 ## Not done
 
 The bound on the log could go if a starting node read only the waiters' own pages, or if waiters were logged again now and then. Both change what a page's state says about unsaved triggers, on which holes and readers rely.
-No test reaches that bound or the shortage of places.
+Two scenarios reach that bound and the shortage of places with smaller limits.
 
 A forced `down` of the awaited host writes nothing off. Its next `up`, or `exclude`, ends the wait.

@@ -6,6 +6,14 @@ Status: open
 
 **How it showed.** A waiting trigger filled the hold of a host that was cut off. A second long one was taken. The host returned during its window, while the builders stalled for longer than the buffer. The second got `accepted` and `saved` together, with its samples `overwritten`.
 
-**Cause.** `Needs::set_parked` frees a waiter's hold, so that a dead host does not make its modules `busy`. A node that returns keeps the old claims first, and a trigger that has a number cannot be refused, as in [112](112-numbered-but-not-accepted.md). No fix has been tried.
+**Cause.** `Needs::set_parked` frees a waiter's hold, so that a dead host does not make its modules `busy`. A node that returns keeps the old claims first, and a trigger that has a number cannot be refused, as in [112](112-numbered-but-not-accepted.md).
+
+**Options,** on paper. None was built.
+
+| Option | Why not |
+|---|---|
+| Count the waiters' hold | One long waiter on a dead host makes every trigger on its modules `busy`, whole-detector ones too, until it is excluded. That loses more samples. |
+| Count it, and write off when it is full | That gives up promised samples for ones that were never promised. |
+| A second hold for waiters | It would close the bug, for half as much hold memory again on every host. |
 
 **Test.** `AbsentReadouts.HaveNoHoldForATriggerThatWasTakenJustBeforeTheyReturnToAStall` expects the failure.

@@ -20,5 +20,17 @@ That closes the bug, but one sick node then stops the whole detector, which is w
 
 What is left to try is a stage before numbering, in which each decision has a claim of its own and later ones can overtake it. Claims, admission, the recognition of retries, the `sequential` cursor and the end of a run all go by trigger numbers today, so each would have to change. It was not built.
 
-**Test.** `test_unkept_samples.py::test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it` asserts the cost.
-`test_accepted_means_that_the_samples_are_kept.py` asserts the promise, and is expected to fail. It has the way that another such model found later: one outage of the switch, in which no process stops.
+That stage would not close the bug either, by reasoning. If it waits for a silent node, one dead host refuses every trigger on the whole detector until an operator excludes it, and the other hosts' samples are lost.
+If it passes silent nodes over, a stall that follows still leaves a numbered trigger without a claim. And at best it turns a record with gaps into a refusal, which saves no sample.
+
+## What narrows it
+
+Each Keep says where the leader expects the next windows: as far from the present as the last one was. A readout node that has had no Keep for 0.5 s keeps the frames around that time, in whatever hold its claims leave free, until the next Keep.
+A restarted process does so around its start. So a window is kept if it lies within half the free hold of that time, which by default is at least a quarter of the buffer on an idle module.
+
+**What remains.** A window further away, a hold that accepted triggers fill, and a readout process that is dead or frozen when the frames leave the ring. By reasoning, an old Keep that arrives alone after the outage also ends the keeping too soon.
+
+**Cost.** Each Keep has about 9 bytes more. A node that hears no leader for most of the buffer's length copies up to a hold of samples, once.
+
+**Test.** `test_accepted_means_that_the_samples_are_kept.py` has one outage of the switch, which failed before, and an expected failure for a window beyond the hold's reach.
+`test_unkept_samples.py` has the frozen trigger nodes, and asserted the loss before. The scenarios `UnheardClaims` are new.

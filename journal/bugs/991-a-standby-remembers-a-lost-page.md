@@ -1,6 +1,6 @@
 # A standby that remembers a lost page overfills the hold
 
-Status: open
+Status: fixed
 
 **Found by** the simulator, on about one seed in 5,000.
 
@@ -11,6 +11,8 @@ It claims both sets, which is more than the hold can keep. No sample was seen to
 
 **Wrong guesses.** That the new leader took saved triggers for unsaved, and that the lost page had interim records.
 
-**The fix to try.** Log the triggers that are given up, so that every standby drops them. That changes the page, and has not been tried.
+**Fix.** A new leader logs the triggers whose decision or record it could not read, as `LogState::abandoned`, and every standby drops them. The list is emptied when nothing is unsaved.
 
-**Test.** `Holes.IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage` requires that it shows. Until it is fixed, the checker of bounds passes claims that exceed the hold by just those triggers' frames, and only after an earlier leader has left them out.
+**Test.** `Holes.TheHoldIsNotOverfilledByAStandbyThatRemembersALostPage` showed it. The simulator's checker of bounds has lost its excuse.
+
+**Cost.** One byte a page. A standby that remembers such a trigger no longer saves it.

@@ -305,6 +305,24 @@ struct RecordedLag {
   Duration length{};
 };
 
+/// The rings of these nodes had no samples of a later time, as far as the leader had heard.
+struct RingsReached {
+  Range<uint32_t> readouts;
+  DetectorTime until;
+};
+
+/// What the next leader must tell new rings of their forerunners. See trigger/peers/passed_log.h.
+struct PassedTimes {
+  RangeSet<DetectorTime> asked;       ///< The windows of all triggers, and more.
+  std::vector<RingsReached> reached;  ///< Ascending.
+};
+
+/// Links that were included again during a dump's window, which wants them from this sample on.
+struct Inclusion {
+  RangeSet<LinkId> links;
+  SampleIndex from;
+};
+
 /// A dump that has no Saved entry yet. A leader needs no other page to give it one, but for
 /// DumpLog::hits_page.
 struct OpenDump {
@@ -323,6 +341,7 @@ struct OpenDump {
   Since<5> version_5;
   /// Of the decision, if its hits are left out here. A retry is then known even if they are lost.
   std::optional<uint64_t> fingerprint;
+  std::vector<Inclusion> included;  ///< Of `excluded`, each link at most once.
 };
 
 struct DumpLog {
@@ -343,9 +362,10 @@ struct DumpLog {
 /// A readout node that is silent, or fails to deliver. See trigger/peers/readout_promises.h.
 struct AbsentReadout {
   uint32_t readout = 0;
-  TriggerId acknowledged;     ///< No client has heard `accepted` for a later trigger that needs it.
-  TriggerId written_off;      ///< The triggers and dumps up to this one no longer wait for it.
-  uint64_t waited_bytes = 0;  ///< Of the log that has been written while some did.
+  TriggerId acknowledged;       ///< No client has heard `accepted` for a later trigger that needs it.
+  TriggerId written_off;        ///< The triggers and dumps up to this one no longer wait for it.
+  uint64_t waited_bytes = 0;    ///< Of the log that has been written while some did.
+  TriggerId dumps_written_off;  ///< As `written_off`, for dumps alone.
 };
 
 /// The state of the cluster once a page is applied.
@@ -410,6 +430,10 @@ struct LogState {
   std::vector<AbsentReadout> absent_readouts;  ///< Ascending.
   /// Pages beyond `first_page` that are only in the archive: see trigger/log_stretches.h.
   RangeSet<PageNumber> freed_stretches;
+  PassedTimes passed;
+  /// A leader could not read the pages of these triggers, and may have given their hold to others. So those
+  /// that have no record get none. It is emptied once `unsaved_from` says as much.
+  RangeSet<TriggerId> abandoned;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

@@ -123,6 +123,8 @@ struct Keep {
   /// The last that the leader knows of, which has no rings before the node's first answer. A leader of an
   /// earlier version is taken to know what it has been sent.
   std::optional<Pass> heard;
+  /// While triggers are taken: about where the windows of those after `through` will lie.
+  std::optional<DetectorTime> next_windows;
 };
 
 /// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.

@@ -46,6 +46,10 @@ class ReadoutNode final : public Machine {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
       since = world.now().time_since_epoch().count();
     }
+    // The stored Keep does not say where the next windows lie.
+    if (claims_.keep().epoch != Epoch{}) {
+      rescuer_.await_claims(clock(), Instant::min());
+    }
   }
 
   bool on_message(Peer peer, const Message& message) override {
@@ -167,6 +171,7 @@ class ReadoutNode final : public Machine {
 
   /// False if the claims have no room.
   bool take(Keep keep) {
+    const std::optional<DetectorTime> next_windows = keep.next_windows;
     std::optional<Keep> whole = assembler_.add(std::move(keep), claims_.keep());
     if (!whole) {
       return true;
@@ -174,6 +179,7 @@ class ReadoutNode final : public Machine {
     const std::optional<Keep> before = claims_.replace(std::move(*whole));
     if (before) {
       rescuer_.review(*before, world_.now(), clock());
+      rescuer_.await_claims(next_windows, world_.now());
     }
     return before.has_value();
   }

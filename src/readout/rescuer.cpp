@@ -19,6 +19,9 @@ constexpr Duration grace = 250ms;
 /// buffer's end, and nearly always gets away within the ring's margin.
 constexpr Duration last_moment = 3 * plan_interval;
 
+/// More than two of the leader's longest rounds.
+constexpr Duration overdue_keep = 500ms;
+
 constexpr uint64_t turn_bytes = 256U << 10;
 constexpr int64_t most_turn_frames = 256;
 constexpr int turns_per_step = 8;
@@ -87,6 +90,19 @@ SampleRange Rescuer::beyond_ring(DetectorTime clock, int64_t claimed) const {
   return {std::max(frames.begin, frames.end - room), frames.end};
 }
 
+void Rescuer::await_claims(std::optional<DetectorTime> windows, Instant heard_at) {
+  next_windows_ = std::clamp(windows.value_or(DetectorTime{}), DetectorTime{} + config_.hold, end_of_time);
+  keep_overdue_at_ = windows ? heard_at + overdue_keep : never;
+}
+
+/// As many frames as `claimed` samples leave room for, since a ring's writer cannot make any.
+SampleRange Rescuer::around_next_windows(int64_t claimed) const {
+  const int64_t frames = config_.detector.frames_in(config_.hold) - claimed / frame_samples;
+  const int64_t reach = std::max<int64_t>(frames, 0) / 2 * frame_samples;
+  const SampleIndex middle = start_of_frame(config_.detector.sample_from(next_windows_));
+  return {middle - reach, middle + reach};
+}
+
 void Rescuer::expect(SampleIndex sample, Duration due_age) {
   const DetectorTime due = config_.detector.time_of(sample) + due_age + 1ns;
   next_due_ = std::min(next_due_.value_or(due), due);
@@ -107,7 +123,8 @@ void Rescuer::watch_clock(DetectorTime clock) {
 
 Instant Rescuer::step(Instant now, DetectorTime clock) {
   watch_clock(clock);
-  must_plan_ = must_plan_ || late_.next_end(planned_at_) <= now;
+  must_plan_ = must_plan_ || late_.next_end(planned_at_) <= now ||
+               (planned_at_ < keep_overdue_at_ && keep_overdue_at_ <= now);
   const bool is_copying = turns_owed_ > 0 || (!busy_.empty() && now < next_plan_);
   const bool more_is_due = next_due_ && now >= next_plan_ && *next_due_ <= clock;
   if (!is_copying && (must_plan_ || more_is_due)) {
@@ -138,7 +155,7 @@ Instant Rescuer::step(Instant now, DetectorTime clock) {
   }
   const Instant due =
       next_due_ ? std::max(next_plan_, now + std::min(*next_due_ - clock, longest_sleep)) : never;
-  return std::min(due, late_.next_end(planned_at_));
+  return std::min({due, late_.next_end(planned_at_), now < keep_overdue_at_ ? keep_overdue_at_ : never});
 }
 
 /// However long it takes: a fetch can wait, and these cannot.
@@ -179,6 +196,9 @@ void Rescuer::gather_claims(Instant now, DetectorTime clock) {
     wanted.all.add(union_of(std::move(fetched[module])) - wanted.kept);
     if (lead_ > 0ns) {
       wanted.all.add(beyond_ring(clock, length_of(wanted.all)));
+    }
+    if (keep_overdue_at_ <= now) {
+      wanted.all.add(around_next_windows(length_of(wanted.all)));
     }
     wanted.at_buffer = wanted.all - wanted.early;
     // An earlier process may have held anything.

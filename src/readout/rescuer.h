@@ -12,6 +12,9 @@
 //
 // A host that is ahead takes each sample early, and would overwrite it early. So its buffer is lengthened by
 // its lead, in whatever room the claims leave in the hold areas.
+//
+// A leader that falls silent may have numbered triggers whose claims never came. So until its next Keep, that
+// room takes the frames around the time at which it expected them.
 #pragma once
 
 #include <deque>
@@ -31,6 +34,8 @@ class Rescuer {
   void review(const Keep& before, Instant now, DetectorTime clock);
   /// As in Keep. A host that is ahead by more than the buffer counts as out.
   void note_lead(Duration lead);
+  /// Call it after review(), with Keep::next_windows.
+  void await_claims(std::optional<DetectorTime> windows, Instant heard_at);
   /// A fetch's claim has been added that begins here.
   void notice(SampleIndex begin) { expect(begin, config_.buffer); }
   /// The triggers up to this one lose nothing if the process now goes away for half the buffer.
@@ -69,6 +74,7 @@ class Rescuer {
   void expect(SampleIndex sample, Duration due_age);
   void watch_clock(DetectorTime clock);
   SampleRange beyond_ring(DetectorTime clock, int64_t claimed) const;
+  SampleRange around_next_windows(int64_t claimed) const;
   void gather_claims(Instant now, DetectorTime clock);
   void plan(Instant now, DetectorTime clock);
   void plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock);
@@ -88,6 +94,8 @@ class Rescuer {
 
   LateClaims late_;
   Duration lead_{};
+  DetectorTime next_windows_;
+  Instant keep_overdue_at_ = never;
   DetectorTime last_clock_;
   SampleRange left_behind_;  ///< Frames that the rings may have, although the clock has not reached them.
   std::optional<DetectorTime> next_due_;  ///< No unsettled frame is due sooner, unless a grace ends.

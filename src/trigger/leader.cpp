@@ -17,6 +17,7 @@ constexpr Duration clock_patience = 250ms;
 constexpr Duration longest_hold_up = 600ms;
 /// A leader that etcd has not confirmed for longer than an election takes no longer says that it leads.
 constexpr Duration longest_election = 2s;
+constexpr Duration longest_unlogged_ripening = 150ms;
 
 }  // namespace
 
@@ -95,6 +96,11 @@ LogWriter::Hooks Leader::log_hooks() {
               [this](LogState& state) {
                 state.recorded = records_.recorded().all().times;
                 state.recorded_lags = records_.recorded().lags(readouts_.modules().readouts());
+                state.passed = passed_.update(readouts_.modules().readouts(), context_.world.now());
+                unlogged_ripening_ = never;
+                if (unsaved_.first() == nullptr) {
+                  state.abandoned = {};
+                }
               }};
 }
 
@@ -148,7 +154,10 @@ void Leader::on_command(Peer peer, const Command& command) {
   }
   const RangeSet<LinkId> excluded = log_.state().excluded;
   runs_.on_command(peer, command);
-  exclusion_changes_ += log_.state().excluded != excluded ? 1 : 0;
+  if (log_.state().excluded != excluded) {
+    ++exclusion_changes_;
+    dumps_.follow_inclusions();
+  }
 }
 
 void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
@@ -170,6 +179,7 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
 }
 
 void Leader::accept(Waiter waiter, Candidate& candidate) {
+  passed_.add_window(candidate.window);
   if (candidate.is_dump) {
     dumps_.accept(waiter, candidate);
     return;
@@ -210,6 +220,7 @@ void Leader::track(Trigger& trigger) {
 
 void Leader::on_ripe(Trigger& trigger) {
   stages_.count_ready(now_ - trigger.ripe_at);
+  unlogged_ripening_ = std::min(unlogged_ripening_, now_);
   shards_.plan(trigger, records_.awaited_links(trigger.id), now_);
 }
 
@@ -446,6 +457,11 @@ void Leader::review() {
   const Instant reviewed_before = std::exchange(last_review_, now_);
   const Duration elapsed = now_ - reviewed_before;
   review_intake(reviewed_before);
+  // Usually its record's page says that the rings have passed a window.
+  if (unlogged_ripening_ <= now_ - longest_unlogged_ripening && !shards_.is_room_short() &&
+      log_.state().ending == LogEnding::none && log_.can_commit()) {
+    log_.change_state();
+  }
 
   const BusyState busy = busy_state(false);
   const bool is_running = busy.phase == RunPhase::running;

@@ -15,6 +15,7 @@
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
 #include "trigger/intake/sessions.h"
+#include "trigger/peers/passed_log.h"
 #include "trigger/peers/readout_watch.h"
 #include "trigger/peers/wrong_clock_log.h"
 #include "trigger/planning/waiting_room.h"
@@ -104,6 +105,7 @@ class Leader {
   RunClock run_clock_;
   LogWriter log_;
   ReadoutPromises promises_{log_, readouts_};
+  PassedLog passed_{log_.state().passed, readouts_.modules().readouts().size()};
   Sessions sessions_;
   ConfigurationLog configuration_;
   DeadTimeLog dead_time_;
@@ -142,6 +144,7 @@ class Leader {
   TriggerId committed_;  ///< The last trigger whose acceptance is committed.
   TriggerId announced_;  ///< Those up to here are committed, and are announced as soon as they are secured.
   Instant last_review_;
+  Instant unlogged_ripening_ = never;  ///< When the first window ended since the last page.
   StatusCounts counts_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/limit.h"
 #include "core/wording.h"
 
 namespace pluck {
@@ -13,6 +14,8 @@ constexpr Duration longest_shortage = 5s;
 /// To count the log takes a page, so that is done in steps.
 constexpr uint64_t counting_step = 1U << 20;
 constexpr size_t most_named = 8;
+/// Only named scenarios shrink it, since it costs samples.
+constexpr Limit max_waited_bytes{"log of a wait", size_t{4} << 30, size_t{4} << 30};
 
 /// Without an archive the disks fill in any case, and only an operator frees them.
 bool has_archive_freed_all_it_can(const Config& config, const VolumeLog& volumes) {
@@ -36,7 +39,7 @@ void WriteOffs::step(Instant now) {
     return;
   }
   next_review_ = now + review_interval;
-  const bool was_dump_refused = parts_.dumps.take_was_crowded_out();
+  const bool was_dump_refused = parts_.dumps.take_was_crowded_out() && parts_.dumps.waiting().dumps > 0;
   const uint64_t new_bytes = (parts_.log.sealed_bytes() - counted_bytes_) / counting_step * counting_step;
   counted_bytes_ += new_bytes;
   std::multimap<uint64_t, uint32_t> by_wait;
@@ -52,19 +55,22 @@ void WriteOffs::step(Instant now) {
         std::ranges::subrange(by_wait.lower_bound(least_bytes), by_wait.end()) | std::views::values;
     return std::vector(some.begin(), some.end());
   };
-  if (const uint64_t longest = by_wait.rbegin()->first; longest >= max_waited_bytes) {
-    write_off(awaited_for(max_waited_bytes), "the wait had kept too much of the log");
-  } else if (const std::optional<std::string_view> reason = shortage(now, was_dump_refused)) {
+  if (const uint64_t longest = by_wait.rbegin()->first; longest >= max_waited_bytes()) {
+    write_off(awaited_for(max_waited_bytes()), "the wait had kept too much of the log");
+  } else if (const std::optional<std::string_view> reason = shortage(now)) {
     write_off(awaited_for(longest / 2), *reason);
+  } else if (const LogState& state = parts_.log.state();
+             was_dump_refused && (has_archive_freed_all_it_can(context_.config, state.volumes) ||
+                                  state.dumps.open.size() >= max_open_dumps)) {
+    const std::set<uint32_t> readouts = parts_.dumps.waiting().readouts;
+    write_off(std::vector(readouts.begin(), readouts.end()), "the waiting dumps left no room for a new one",
+              Scope::dumps);
   }
 }
 
-std::optional<std::string_view> WriteOffs::shortage(Instant now, bool was_dump_refused) {
+std::optional<std::string_view> WriteOffs::shortage(Instant now) {
   const LogState& state = parts_.log.state();
   const bool is_all_freed = has_archive_freed_all_it_can(context_.config, state.volumes);
-  if (was_dump_refused && (is_all_freed || state.dumps.open.size() >= max_open_dumps)) {
-    return "the waiting dumps left no room for a new one";
-  }
   // No write-off would free what a dump has set aside for the nodes that answer.
   const bool is_only_set_aside =
       !state.dumps.open.empty() && context_.blobs.free_bytes() > least_free_bytes +
@@ -81,15 +87,16 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now, bool was_dump_r
   return lacks_room ? "the disks were full" : "the waiting triggers left no places for new ones";
 }
 
-void WriteOffs::write_off(std::span<const uint32_t> readouts, std::string_view reason) {
+void WriteOffs::write_off(std::span<const uint32_t> readouts, std::string_view reason, Scope scope) {
   std::vector<std::string_view> names;
   for (const uint32_t readout : readouts) {
-    parts_.promises.write_off(readout);
+    scope == Scope::all ? parts_.promises.write_off(readout) : parts_.promises.write_off_dumps(readout);
     names.push_back(context_.config.nodes_of(Role::readout)[readout].name);
   }
   short_since_ = never;
-  std::string text = fmt::format("the samples that accepted triggers awaited from {} were given up, since {}",
-                                 some_of(names, most_named), reason);
+  std::string text =
+      fmt::format("the samples that accepted {} awaited from {} were given up, since {}",
+                  scope == Scope::all ? "triggers" : "dumps", some_of(names, most_named), reason);
   spdlog::error(text);
   context_.tell({"write_off", std::move(text)});
 }
@@ -100,8 +107,8 @@ AwaitedReadouts WriteOffs::status() const {
       {readouts.begin(), readouts.end()}, parts_.parked.size(), parts_.dumps.waiting().dumps};
   for (const AbsentReadout& absent : parts_.log.state().absent_readouts) {
     if (readouts.contains(absent.readout)) {
-      status.log_used = std::max(
-          status.log_used, static_cast<double>(absent.waited_bytes) / static_cast<double>(max_waited_bytes));
+      status.log_used = std::max(status.log_used, static_cast<double>(absent.waited_bytes) /
+                                                      static_cast<double>(max_waited_bytes()));
     }
   }
   return status;

@@ -16,8 +16,6 @@ namespace pluck {
 /// starts must read all of that log before it can lead.
 class WriteOffs {
  public:
-  static constexpr uint64_t max_waited_bytes = uint64_t{4} << 30;
-
   struct Parts {
     const LogWriter& log;
     ReadoutPromises& promises;
@@ -32,10 +30,12 @@ class WriteOffs {
   AwaitedReadouts status() const;
 
  private:
+  enum class Scope : uint8_t { all, dumps };
+
   std::set<uint32_t> awaited() const;
   /// In words, if new decisions are refused for lack of something that only the end of the wait would free.
-  std::optional<std::string_view> shortage(Instant now, bool was_dump_refused);
-  void write_off(std::span<const uint32_t> readouts, std::string_view reason);
+  std::optional<std::string_view> shortage(Instant now);
+  void write_off(std::span<const uint32_t> readouts, std::string_view reason, Scope scope = Scope::all);
 
   TriggerContext context_;
   Parts parts_;

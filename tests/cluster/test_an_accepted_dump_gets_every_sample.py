@@ -8,7 +8,6 @@ from harness.ahead import accept_ahead
 from harness.awaited import awaited_alarm
 from harness.blobs import packs
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, sleep_until, within
 
 LONG_HOLD = {"detector.hold_s": 40}
@@ -65,7 +64,6 @@ def test_a_dump_whose_partner_died_outlasts_the_loss_of_one_disk_after_down(runn
     assert not gaps_in(cluster, cluster.client([retry]))
 
 
-@open_bug(927, "a dump keeps the exclusions of its acceptance")
 def test_a_module_that_is_included_during_a_dump_is_in_the_rest_of_it(running):
     cluster = running(detector=thin(10))
     cluster.pluck("exclude", "--module", 1)
@@ -73,5 +71,5 @@ def test_a_module_that_is_included_during_a_dump_is_in_the_rest_of_it(running):
     cluster.pluck("include", "--module", 1)
     last_second = cluster.detector.samples_in(begin + 4 * SECOND, begin + 5 * SECOND)
     lacking = gaps_in(cluster, client)
-    with known_bug():
-        assert not [gap for gap in lacking if gap.end > last_second.start]
+    assert {gap.reason for gap in lacking} <= {"excluded"}
+    assert not [gap for gap in lacking if gap.end > last_second.start]

@@ -14,7 +14,7 @@ from test_link_faults import delete_rings
 DETECTOR = Detector(modules=1, sample_period_ns=50_000, buffer_s=3)
 
 
-def test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it(running):
+def test_a_trigger_that_was_not_yet_told_accepted_keeps_its_samples_through_a_stall(running):
     cluster = running(detector=DETECTOR, readouts=1)
     pids = cluster.pids(*cluster.names("trigger", "builder"))
     restart = cluster.kill("readout-0")
@@ -30,8 +30,7 @@ def test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it
     assert outcome.result == "saved"
     record = cluster.record(outcome)
     check_record(record, DETECTOR)
-    assert outcome.last["complete"] == record["complete"]
-    assert {gap.reason for gap in gaps(record)} <= {"overwritten"}
+    assert outcome.last["complete"] and gaps(record) == []
 
 
 def hold_a_window(cluster):

@@ -35,13 +35,7 @@ void BoundsChecker::check(const Keep& keep) {
       claimed.add(range);
     }
     const auto samples = static_cast<int64_t>(length_of(claimed));
-    dropped_[claim.module][keep.epoch].add(forgotten_[claim.module] - claimed);
-    for (const auto& [epoch, dropped] : dropped_[claim.module]) {
-      claimed = epoch < keep.epoch ? claimed - dropped : claimed;
-    }
-    const auto of_logged_triggers = static_cast<int64_t>(length_of(claimed));
-    has_shown_bug_991_ = has_shown_bug_991_ || (samples > room && of_logged_triggers <= room);
-    findings_.require(of_logged_triggers <= room, "bounded", "more of module {} is accepted than can be kept",
+    findings_.require(samples <= room, "bounded", "more of module {} is accepted than can be kept",
                       claim.module);
   }
 }

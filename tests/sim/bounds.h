@@ -14,11 +14,6 @@ class BoundsChecker {
       : loop_(loop), config_(config), network_(network), findings_(findings) {}
 
   void on_transmit(NodeId from, NodeId to, const Message& message);
-  /// Open bug 991. The page that accepted an unsaved trigger is lost. One leader may give its room away, and
-  /// the next may still know the trigger. Claims that exceed the hold by just such frames are no finding,
-  /// if an earlier leader has left them out of its claims on that module.
-  void note_forgotten(ModuleId module, SampleRange frames) { forgotten_[module].add(frames); }
-  bool has_shown_bug_991() const { return has_shown_bug_991_; }
   /// Call it once a second.
   void check_pace();
 
@@ -37,9 +32,6 @@ class BoundsChecker {
   SimNetwork& network_;
   Findings& findings_;
   std::map<std::pair<NodeId, NodeId>, Listener> listeners_;  ///< By sender and receiver.
-  std::map<ModuleId, SampleSet> forgotten_;
-  std::map<ModuleId, std::map<Epoch, SampleSet>> dropped_;  ///< Of those, by the leader that did.
-  bool has_shown_bug_991_ = false;
   uint64_t events_before_ = 0;
 };
 

@@ -155,7 +155,9 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
 bool GapChecker::is_written_off(const LoggedTrigger& trigger, LinkId link, Range<Duration> life) const {
   const auto has_write_off = [&](const LoggedPage& page) {
     return std::ranges::any_of(page.header.state.absent_readouts, [&](const AbsentReadout& absent) {
-      return absent.readout == config_.readout_of(link) && trigger.accepted.trigger <= absent.written_off;
+      const TriggerId id = trigger.accepted.trigger;
+      return absent.readout == config_.readout_of(link) &&
+             (id <= absent.written_off || (trigger.accepted.decision.dump && id <= absent.dumps_written_off));
     });
   };
   const auto has_all_dumps = [](const LoggedPage& page) {
@@ -164,7 +166,8 @@ bool GapChecker::is_written_off(const LoggedTrigger& trigger, LinkId link, Range
   const bool may_lack_room =
       config_.archive.is_on() && (config_.storage_quota_bytes > 0 || storage_troubles_.overlaps(life));
   return ledger_.was_ever(life, [&](const LoggedPage& page) { return page.excluded.contains(link); }) ||
-         (ledger_.was_ever(life, has_write_off) && (may_lack_room || ledger_.was_ever(life, has_all_dumps)));
+         (ledger_.was_ever(life, has_write_off) &&
+          (may_lack_room || (trigger.accepted.decision.dump && ledger_.was_ever(life, has_all_dumps))));
 }
 
 /// If a dump was accepted under right clocks, every leader can know that these samples were still to come

@@ -19,16 +19,6 @@ void Loss::lose_page(PageNumber number) {
   trial_.loop.trace("FAULT every copy of page {} is lost", number);
   lost_pages_.insert(number);
   trial_.gaps.note_page_lost(number);
-  const PageContents& contents = trial_.ledger.pages().at(number.value - 1).header.contents;
-  for (const auto& [id, trigger] : trial_.ledger.triggers()) {
-    if (contents.accepted.contains(id) && !trigger.saved_at && !trigger.accepted.decision.dump) {
-      const SampleRange frames =
-          whole_frames(trial_.config.detector.samples_in(trigger.accepted.decision.window()));
-      for (const ModuleId module : trigger.accepted.modules) {
-        trial_.bounds.note_forgotten(module, frames);
-      }
-    }
-  }
   destroy(trial_.ledger.pages().at(number.value - 1).ref);
 }
 

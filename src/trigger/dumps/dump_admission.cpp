@@ -144,6 +144,13 @@ std::optional<Refusal> DumpAdmission::check(OpenDump dump, DetectorTime now) {
   return lack ? std::optional(Refusal{RefusalReason::busy, std::move(*lack)}) : std::nullopt;
 }
 
+std::optional<std::string> DumpAdmission::lack_for(OpenDump dump, const Inclusion& more, DetectorTime now) {
+  dump.excluded.add({LinkId{0}, LinkId{detector_of(dump).links()}});
+  dump.included = {more};
+  look_at_disks();
+  return capacity().lack_for(demand_of(std::move(dump), now, true));
+}
+
 std::optional<DumpRoom> DumpAdmission::room() const {
   if (std::ranges::none_of(rooms_, &PackRoom::answers)) {
     return std::nullopt;

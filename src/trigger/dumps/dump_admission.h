@@ -19,6 +19,8 @@ class DumpAdmission {
 
   /// `now` is by the clock that the window is meant for.
   std::optional<Refusal> check(OpenDump dump, DetectorTime now);
+  /// Nothing if an open dump can have these links too.
+  std::optional<std::string> lack_for(OpenDump dump, const Inclusion& more, DetectorTime now);
   /// Call it after each new dump, and many times a second.
   void review();
   std::optional<DumpRoom> room() const;

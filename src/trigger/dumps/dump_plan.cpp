@@ -29,7 +29,25 @@ void add_link(std::vector<Piece>& pieces, LinkId link, const SampleSet& samples,
   ++pieces.back().links.end;
 }
 
+/// Each link is in at most one, and each reaches to the window's end.
+std::vector<LinkStretch> wanted_by(const OpenDump& dump) {
+  const SampleRange samples = samples_of(dump);
+  std::vector<LinkStretch> stretches{{links_of(dump) - dump.excluded, samples}};
+  for (const auto& [links, from] : dump.included) {
+    stretches.push_back({links & links_of(dump), samples & SampleRange{from, samples.end}});
+  }
+  return stretches;
+}
+
 }  // namespace
+
+RangeSet<LinkId> links_to_include(const OpenDump& dump, const RangeSet<LinkId>& excluded) {
+  RangeSet<LinkId> links = links_of(dump) - excluded;
+  for (const LinkStretch& stretch : wanted_by(dump)) {
+    links = links - stretch.links;
+  }
+  return links;
+}
 
 std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume,
                                       Duration ring_length) {
@@ -46,17 +64,19 @@ std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId 
     wanted.resize(detector.links());
     in_rings.resize(detector.links());
     shares.resize(dump.readout.nodes);
-    const SampleRange samples = samples_of(dump);
     const SampleIndex oldest = detector.sample_from(std::max(dump.accepted_at - ring_length, DetectorTime{}));
-    for (PlannedShare& share : shares) {
-      share.order.windows.push_back({{}, samples});
+    for (const LinkStretch& stretch : wanted_by(dump)) {
+      const SampleRange samples = stretch.range;
+      for (PlannedShare& share : shares) {
+        share.order.windows.push_back({{}, samples});
+      }
+      for_each_link(stretch.links, [&](LinkId link) {
+        wanted[link.value].add(samples);
+        in_rings[link.value].add(samples & SampleRange{oldest, samples.end});
+        const uint32_t readout = deal(link, detector, dump.readout.layout, dump.readout.nodes);
+        shares[readout].order.windows.back().links.add({link, link + 1});
+      });
     }
-    for_each_link(links_of(dump) - dump.excluded, [&](LinkId link) {
-      wanted[link.value].add(samples);
-      in_rings[link.value].add(samples & SampleRange{oldest, samples.end});
-      const uint32_t readout = deal(link, detector, dump.readout.layout, dump.readout.nodes);
-      shares[readout].order.windows.back().links.add({link, link + 1});
-    });
   }
   if (any == nullptr) {
     return {};
@@ -100,9 +120,19 @@ DumpEntries record_of(const OpenDump& dump, std::span<const ShareContents* const
                       .run_started_at = dump.run_started_at,
                       .written_at = dump.written_at.value()}};
   const SampleRange samples = samples_of(dump);
-  const RangeSet<LinkId> written = links_of(dump) - dump.excluded;
-  for_each_link(links_of(dump) & dump.excluded,
-                [&](LinkId link) { record.missing.push_back({link, samples, GapReason::excluded}); });
+  const std::vector<LinkStretch> stretches = wanted_by(dump);
+  std::vector<SampleRange> wanted(detector_of(dump).links(), {samples.end, samples.end});
+  RangeSet<LinkId> written;
+  for (const LinkStretch& stretch : stretches) {
+    written.add(stretch.links);
+    for_each_link(stretch.links, [&](LinkId link) { wanted[link.value] = stretch.range; });
+  }
+  for_each_link(links_of(dump) & dump.excluded, [&](LinkId link) {
+    record.missing.push_back({link, {samples.begin, wanted[link.value].begin}, GapReason::excluded});
+  });
+  if (!samples.empty()) {
+    std::erase_if(record.missing, [](const Gap& gap) { return gap.range.empty(); });
+  }
   for (const ShareContents* share : shares) {
     const size_t before = record.saved.manifests.size();
     std::ranges::copy_if(
@@ -110,8 +140,8 @@ DumpEntries record_of(const OpenDump& dump, std::span<const ShareContents* const
         [&](const ManifestRef& ref) { return ref.samples.overlaps(samples) && ref.links.overlaps(written); });
     record.saved.has_more_gaps |= share->has_more_gaps && record.saved.manifests.size() > before;
     for (const Gap& gap : share->gaps) {
-      if (written.contains(gap.link) && gap.range.overlaps(samples)) {
-        record.missing.push_back({gap.link, gap.range & samples, gap.reason});
+      if (written.contains(gap.link) && gap.range.overlaps(wanted[gap.link.value])) {
+        record.missing.push_back({gap.link, gap.range & wanted[gap.link.value], gap.reason});
       }
     }
   }

@@ -16,6 +16,9 @@ struct PlannedShare {
   DetectorTime end;   ///< Of its own samples.
 };
 
+/// The links of the dump that it lacks for an exclusion, and that are no longer `excluded`.
+RangeSet<LinkId> links_to_include(const OpenDump& dump, const RangeSet<LinkId>& excluded);
+
 /// For the union of those dumps that are in the volume, by ascending readout node.
 std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume, Duration ring_length);
 

@@ -87,7 +87,7 @@ std::optional<Refusal> DumpStage::check(const Candidate& candidate, DetectorTime
   }
   std::optional<Refusal> refusal = admission_.check(as_next(candidate), now);
   if (const size_t open = log_.state().dumps.open.size();
-      refusal && refusal->reason == RefusalReason::busy && open > 0 && waiting().dumps == open &&
+      refusal && refusal->reason == RefusalReason::busy && open > 0 && book_.only_waits() &&
       is_kept_out_by_open_dumps(as_next(candidate), *refusal, open, book_)) {
     was_crowded_out_ = true;
   }
@@ -119,6 +119,26 @@ void DumpStage::accept(Waiter waiter, const Candidate& candidate) {
   book_.plan(volume_of(dump));
   admission_.review();
   due_ = {};
+}
+
+void DumpStage::follow_inclusions() {
+  const DetectorTime now = parts_.readouts.detector_now();
+  for (OpenDump& dump : log_.change_state().dumps.open) {
+    Inclusion more{links_to_include(dump, log_.state().excluded), detector_of(dump).sample_from(now)};
+    if (more.links.empty() || dump.written_at || more.from >= samples_of(dump).end ||
+        !book_.volumes().at(volume_of(dump)).has_rings) {
+      continue;
+    }
+    if (const std::optional<std::string> lack = admission_.lack_for(dump, more, now)) {
+      spdlog::warn("the dump that is trigger {} of run {} goes on without the included links: {}",
+                   number_of(dump.accepted.trigger), run_of(dump.accepted.trigger), *lack);
+      continue;
+    }
+    dump.included.push_back(std::move(more));
+    book_.plan(volume_of(dump));
+    admission_.review();
+    due_ = {};
+  }
 }
 
 bool DumpStage::answer_retry(Waiter waiter, TriggerId trigger) {

@@ -46,6 +46,9 @@ class DumpStage {
   /// For a valid decision in a running run. `now` is by the clock that its window is meant for.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
   void accept(Waiter waiter, const Candidate& candidate);
+  /// Call it when the exclusions have changed. The open dumps get the rest of the links that are back, if
+  /// there is room.
+  void follow_inclusions();
   /// False unless it is a dump that has not been called `saved`.
   bool answer_retry(Waiter waiter, TriggerId trigger);
 

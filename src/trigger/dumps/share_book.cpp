@@ -98,7 +98,7 @@ Duration ShareBook::time_left(const Volume& volume, const Share& share) const {
 bool ShareBook::is_owed(const Volume& volume, const Share& share) const {
   const uint32_t own = share.plan.order.share.readout;
   return volume.ordered.contains(own) && !share.has_written &&
-         !promises_.is_written_off(own, volume.last_dump) && !share.is_excluded;
+         !promises_.is_dump_written_off(own, volume.last_dump) && !share.is_excluded;
 }
 
 void ShareBook::choose_holder(const Volume& volume, Share& share) {
@@ -120,6 +120,16 @@ void ShareBook::choose_holder(const Volume& volume, Share& share) {
              holder != share.holder) {
     assign(share, holder);
   }
+}
+
+bool ShareBook::only_waits() const {
+  return std::ranges::all_of(volumes_, [this](const auto& entry) {
+    const Volume& volume = entry.second;
+    return std::ranges::any_of(volume.shares, &Share::is_awaited) &&
+           std::ranges::all_of(volume.shares, [&](const Share& share) {
+             return share.is_awaited ? time_left(volume, share) <= 0s : share.report.contents.has_value();
+           });
+  });
 }
 
 /// Neighbours tend to fail together, so the search begins far from the share's own node.

@@ -51,12 +51,14 @@ class ShareBook {
   ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts,
             const ReadoutPromises& promises);
 
-  /// Call it whenever the log's state has gained or lost dumps of this volume.
+  /// Call it whenever the log's state has gained or lost dumps of this volume, or they want more.
   void plan(VolumeId id);
   void on_reports(uint32_t writer, DumpReports reports);
   /// Finds a holder for each share, and sends what is due.
   Instant step();
 
+  /// Whether each volume's window is over, and it lacks nothing but awaited shares.
+  bool only_waits() const;
   const std::map<VolumeId, Volume>& volumes() const { return volumes_; }
   WriterLines& lines() { return lines_; }
   const WriterLines& lines() const { return lines_; }

@@ -229,6 +229,7 @@ SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, size_t& 
 Keep ClaimBook::next_keep(uint32_t index) {
   Readout& readout = readouts_[index];
   Keep keep{.epoch = epoch_, .serial = ++serial_, .through = claimed_, .changes = KeepChanges{readout.base}};
+  keep.next_windows = next_windows_;
   // A silent node falls ever further behind, and what it is sent is most likely lost.
   const size_t allowed = readout.is_passed_over ? 0 : ranges_left_;
   size_t room = allowed + least_ranges;

@@ -63,6 +63,8 @@ class ClaimBook {
   void set_endangered(SampleIndex sample) { endangered_ = sample; }
   /// Under load these frames may be claimed whole. They must be too young for any node to copy them soon.
   void set_recent(SampleRange recent);
+  /// For Keep::next_windows.
+  void expect_windows(std::optional<DetectorTime> time) { next_windows_ = time; }
   /// Whether the node should get a Keep before its turn.
   bool is_urgent(uint32_t readout) const { return readouts_[readout].is_urgent; }
 
@@ -127,6 +129,7 @@ class ClaimBook {
   uint64_t serial_ = 0;
   TriggerId claimed_;
   SampleIndex endangered_;
+  std::optional<DetectorTime> next_windows_;
 };
 
 }  // namespace pluck

@@ -20,6 +20,7 @@ struct ReadoutState {
   uint64_t answers = 0;
   TriggerId acknowledged;  ///< The highest Kept::through of those.
   Instant answered_at;
+  std::optional<DetectorTime> open_rings_reached;  ///< The clock of its latest answer without shut rings.
   /// When the samples were taken that were due as it answered. For a node that has not answered this leader,
   /// since when the one before may not have heard from it.
   Instant read_at;

@@ -1,5 +1,7 @@
 #include "trigger/peers/pass_watch.h"
 
+#include "format/page.h"
+
 namespace pluck {
 namespace {
 
@@ -21,6 +23,16 @@ RangeSet<LinkId> links_left_out(std::span<const Part> parts) {
 
 PassWatch::PassWatch(const Config& config)
     : config_(config), readouts_(config.nodes_of(Role::readout).size()), ends_(config.detector.links()) {}
+
+void PassWatch::inherit(const PassedTimes& passed) {
+  for (const auto& [nodes, until] : passed.reached) {
+    RangeSet<DetectorTime> reached;
+    reached.add({DetectorTime{}, std::min(until, end_of_time)});
+    for (uint32_t node = nodes.begin; node < std::min<size_t>(nodes.end, readouts_.size()); ++node) {
+      readouts_[node].passed_before.add(passed.asked & reached);
+    }
+  }
+}
 
 void PassWatch::on_kept(uint32_t readout, const Kept& kept, Instant now) {
   Readout& state = readouts_[readout];

@@ -10,6 +10,8 @@
 
 namespace pluck {
 
+struct PassedTimes;
+
 /// Tells each readout node which pass of its clock the leader knows of, and new rings which times their
 /// forerunners have spent (R2). readout/passes.h has the other half.
 ///
@@ -20,6 +22,8 @@ class PassWatch {
  public:
   explicit PassWatch(const Config& config);
 
+  /// From the log, before the first Keep.
+  void inherit(const PassedTimes& passed);
   /// The sequencer must get this answer before any later piece.
   void on_kept(uint32_t readout, const Kept& kept, Instant now);
   void on_report(const Job& job, std::span<const Part> parts);

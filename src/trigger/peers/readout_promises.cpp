@@ -49,6 +49,11 @@ bool ReadoutPromises::is_written_off(uint32_t readout, TriggerId trigger) const 
   return absent != nullptr && trigger <= absent->written_off;
 }
 
+bool ReadoutPromises::is_dump_written_off(uint32_t readout, TriggerId dump) const {
+  const AbsentReadout* absent = find(readout);
+  return absent != nullptr && dump <= std::max(absent->written_off, absent->dumps_written_off);
+}
+
 TriggerId ReadoutPromises::last_acceptable() const {
   TriggerId last{UINT64_MAX};
   for (const AbsentReadout& absent : log_.state().absent_readouts) {
@@ -101,6 +106,10 @@ void ReadoutPromises::write_off(uint32_t readout) {
   absent.written_off = last_numbered(log_.state());
   absent.waited_bytes = 0;
   ++write_offs_;
+}
+
+void ReadoutPromises::write_off_dumps(uint32_t readout) {
+  change(readout).dumps_written_off = last_numbered(log_.state());
 }
 
 }  // namespace pluck

@@ -22,8 +22,8 @@ class ReadoutPromises {
   bool is_promised(uint32_t readout, TriggerId trigger) const {
     return trigger <= acknowledged(readout) && !is_written_off(readout, trigger);
   }
-  /// For a dump too.
   bool is_written_off(uint32_t readout, TriggerId trigger) const;
+  bool is_dump_written_off(uint32_t readout, TriggerId dump) const;
   /// No later trigger may be called `accepted` for now.
   TriggerId last_acceptable() const;
   uint64_t write_offs() const { return write_offs_; }
@@ -34,6 +34,8 @@ class ReadoutPromises {
   uint64_t count_wait(uint32_t readout, uint64_t log_bytes);
   /// For all triggers and dumps so far. No record that rests on it is in an earlier page.
   void write_off(uint32_t readout);
+  /// The same, for dumps alone.
+  void write_off_dumps(uint32_t readout);
 
  private:
   /// An entry that this page takes back.

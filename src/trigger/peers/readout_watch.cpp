@@ -109,6 +109,9 @@ void ReadoutWatch::on_answer(ReadoutAnswer answer) {
     modules_.note_new_rings(index, before, served_since(readout));
   }
   ++readout.answers;
+  if (!readout.last.has_shut_rings) {
+    readout.open_rings_reached = readout.last.clock;
+  }
   readout.acknowledged = std::max(readout.acknowledged, readout.last.through);
   modules_.note_losses(readout);
 }

@@ -6,8 +6,6 @@ namespace {
 /// Each window counts as recorded from this long before its beginning, so that those of a steady run make one
 /// range. Its end is exact: with right clocks no recorded time lies ahead.
 constexpr Duration run_up = 1s;
-/// The log may put a module's end this much too late. No host gets new rings as quickly.
-constexpr Duration tolerance = 100ms;
 
 DetectorTime end_of(const RangeSet<DetectorTime>& times) {
   return times.empty() ? DetectorTime{} : times.ranges.back().end;
@@ -32,7 +30,7 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
 
 void RecordedTimes::add(const Trigger& trigger) {
   PLUCK_CHECK(trigger.modules.empty() || trigger.modules.back().value < ends_.size());
-  add_window(trigger.window);
+  add_window(all_.times, trigger.window);
   for (const ModuleId module : trigger.modules) {
     ends_[module.value] = std::max(ends_[module.value], trigger.window.end);
   }
@@ -46,14 +44,14 @@ void RecordedTimes::add_passed(const Trigger& trigger, std::span<const ReadoutSt
       passed.end = std::min(passed.end, last.has_shut_rings ? DetectorTime{} : last.clock);
     }
     if (!passed.empty()) {
-      add_window(passed);
+      add_window(all_.times, passed);
       ends_[module.value] = std::max(ends_[module.value], passed.end);
     }
   }
 }
 
 void RecordedTimes::add_interim(const Trigger& trigger, const RangeSet<LinkId>& awaited) {
-  add_window(trigger.window);
+  add_window(all_.times, trigger.window);
   for (const ModuleId module : trigger.modules) {
     const LinkRange links = config_.detector.links_of(module);
     for (LinkId link = links.begin; link < links.end; ++link) {
@@ -65,9 +63,9 @@ void RecordedTimes::add_interim(const Trigger& trigger, const RangeSet<LinkId>& 
   }
 }
 
-void RecordedTimes::add_window(TimeRange window) {
-  all_.times.add({window.begin - run_up, window.end});
-  all_.times.coarsen(max_recorded_ranges);
+void RecordedTimes::add_window(RangeSet<DetectorTime>& times, TimeRange window) {
+  times.add({window.begin - run_up, window.end});
+  times.coarsen(max_recorded_ranges);
 }
 
 std::vector<DetectorTime> RecordedTimes::ends_by_node() const {

@@ -17,7 +17,13 @@ namespace pluck {
 /// own modules' last record.
 class RecordedTimes {
  public:
+  /// The log may put a module's end this much too late. No host gets new rings as quickly.
+  static constexpr Duration tolerance = 100ms;
+
   RecordedTimes(const Config& config, const LogState& inherited);
+
+  /// Leaves few ranges, which may have more than the windows.
+  static void add_window(RangeSet<DetectorTime>& times, TimeRange window);
 
   /// The trigger's record is complete.
   void add(const Trigger& trigger);
@@ -33,8 +39,6 @@ class RecordedTimes {
   std::vector<RecordedLag> lags(std::span<const ReadoutState> readouts) const;
 
  private:
-  void add_window(TimeRange window);
-
   const Config& config_;
   NodeSets sets_;
   DetectorTime inherited_end_;

@@ -54,6 +54,9 @@ Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders,
       is_due_(readouts_.size()) {}
 
 void Keeper::take(ShardOrders& orders, Budget& budget) {
+  if (orders.inherited) {
+    passes().inherit(*orders.inherited);
+  }
   auto modules = orders.modules.begin();
   for (const ClaimOrder& claim : orders.claims) {
     entries_.prefetch(ahead_of(claim, orders.claims).id);
@@ -128,6 +131,7 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
     routes_.note_lead(index, verdict.lead);
   }
   routes_.note_recorded(facts.recorded, facts.recorded_ends);
+  claims_.expect_windows(facts.next_windows);
   claims_.set_endangered(config_.detector.sample_from(review.detector_now - config_.buffer + review.round));
   claims_.set_recent(recent_frames(review));
   claims_.review();

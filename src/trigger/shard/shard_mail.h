@@ -36,11 +36,13 @@ struct ShardFacts {
   std::vector<StorageId> unheard;  ///< As in Job.
   Recorded recorded;               ///< This and the next are as in RecordedTimes.
   std::vector<DetectorTime> recorded_ends;
+  std::optional<DetectorTime> next_windows;  ///< As in Keep.
 };
 
 /// A shard takes up all of it at once, so no Keep has a claim without the releases that made room for it.
 struct ShardOrders {
   std::shared_ptr<const ShardFacts> facts;
+  std::optional<PassedTimes> inherited;  ///< In the first orders.
   std::vector<ClaimOrder> claims;
   std::vector<ModuleId> modules;
   TriggerId numbered;  ///< The shard now has its parts of all triggers up to this one.

@@ -43,6 +43,7 @@ Shards::Shards(const TriggerContext& context, Parts parts, Hooks hooks)
     lines_.push_back(
         {context.seats[shard], SharingWatch(context.config, context.blobs, groups_, layout_[shard].groups)});
     lines_.back().seat.begin(parts.log.epoch());
+    lines_.back().orders.inherited = parts.log.state().passed;
   }
 }
 
@@ -54,6 +55,7 @@ Shards::~Shards() {
 
 void Shards::claim(Trigger& trigger) {
   numbered_ = trigger.id;
+  new_window_ = trigger.window;
   ShardSet shards;
   std::array<uint32_t, most_shards> modules{};
   for (const ModuleId module : trigger.modules) {
@@ -281,6 +283,13 @@ void Shards::renew_facts(const RecordedTimes& recorded, bool is_review) {
       recorded.ends_by_node()};
   facts.recorded.has_triggers =
       state.last_record_bytes > 0 || state.dumps.volumes > 0 || !state.recorded.empty();
+  const DetectorTime now = parts_.readouts.detector_now();
+  if (const std::optional<TimeRange> window = std::exchange(new_window_, std::nullopt)) {
+    window_lead_ = window->begin + window->size() / 2 - now;
+  }
+  if (is_open(state.phase)) {
+    facts.next_windows = now + std::clamp<Duration>(window_lead_, -context_.config.buffer, max_lead);
+  }
   facts_ = std::make_shared<const ShardFacts>(std::move(facts));
 }
 

@@ -138,6 +138,8 @@ class Shards {
   PieceJoin join_;
 
   TriggerId numbered_;
+  std::optional<TimeRange> new_window_;  ///< The last one claimed since the facts were renewed.
+  Duration window_lead_{};               ///< Of its middle, over the time of its claim.
   bool is_room_short_ = false;
   Instant intake_clear_at_ = never;
   std::shared_ptr<const ShardFacts> facts_;

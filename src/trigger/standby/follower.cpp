@@ -27,6 +27,20 @@ void give_up_on_absent_modules(Ledger& ledger) {
   }
 }
 
+/// A hole's contents may be wider than the truth.
+void abandon_what_it_lacks(Ledger& ledger) {
+  LogState& state = ledger.header.state;
+  const TriggerId last = trigger_id(state.run, state.counts.accepted);
+  for (const TriggerRange range : ledger.in_holes.ranges) {
+    for (TriggerRange rest = range & TriggerRange{TriggerId{1}, last + 1}; !rest.empty();) {
+      const Trigger* known = ledger.unsaved.after(rest.begin - 1);
+      const TriggerId end = known == nullptr ? rest.end : std::min(known->id, rest.end);
+      state.abandoned.add({rest.begin, end});
+      rest.begin = end + 1;
+    }
+  }
+}
+
 }  // namespace
 
 void Ledger::give_up(TriggerRange triggers) {
@@ -76,6 +90,7 @@ bool Follower::advance_to(const std::optional<BlobRef>& head, Instant now) {
 
 Ledger Follower::take_ledger() {
   restore_hits(ledger_.header.state, ledger_.with_hits);
+  abandon_what_it_lacks(ledger_);
   return std::exchange(ledger_, {});
 }
 
@@ -277,6 +292,8 @@ void Follower::on_hole(const Hole& hole) {
   } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {
     spdlog::error("log pages {} to {} are lost", lost.pages.begin, lost.pages.end - 1);
     follows_hole_ = true;
+    ledger_.in_holes.add(lost.accepted);
+    ledger_.in_holes.add(lost.saved);
     ledger_.keys.doubt(lost.decision_times());
     for (const TriggerRange triggers : lost.saved.ranges) {
       ledger_.give_up(triggers);
@@ -323,6 +340,9 @@ void Follower::finish() {
     give_up_on_absent_modules(ledger_);
   }
   // A leader that met a hole may have given up triggers that this node, having read those pages, still has.
+  for (const TriggerRange triggers : state.abandoned.ranges) {
+    ledger_.give_up(triggers);
+  }
   for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {
     const TriggerId id = next->id;
     if (is_settled(state, id, next->page) || is_in_closed_volume(state, id)) {

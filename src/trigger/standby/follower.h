@@ -35,6 +35,7 @@ struct Ledger {
   UngatedPages ungated;               ///< The head, and those of its PageHeader::ungated.
   std::optional<Instant> current_at;  ///< When the log last had nothing that this lacks.
   bool has_holes = false;             ///< Pages that it needs were lost when they were sought.
+  RangeSet<TriggerId> in_holes;       ///< Those pages may have had these triggers' decisions or records.
 
   /// Drops the unsaved triggers among these, whose records may be lost. They get none, so that none gets a
   /// second (T2), and a retry of one ends in `unknown`.
@@ -61,7 +62,7 @@ class Follower {
   /// That of the newest page that has been read, or null. A ledger that is catching up has older ones.
   const LogState* newest_state() const;
   const Ledger& ledger() const { return ledger_; }
-  /// Its open dumps have their hits.
+  /// Its open dumps have their hits, and its state names the triggers that it lacks.
   Ledger take_ledger();
   /// Why the last attempt failed, if it did.
   const std::optional<Error>& error() const { return error_; }

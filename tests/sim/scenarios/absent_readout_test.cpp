@@ -1,6 +1,7 @@
 // Silence ends a readout node's new promises, and only a write-off ends its old ones (R4).
 #include <gtest/gtest-spi.h>
 
+#include "core/limit.h"
 #include "log/dumps.h"
 #include "log/volumes.h"
 #include "sim/archiving.h"
@@ -16,6 +17,11 @@ using testing::IsEmpty;
 
 class AbsentReadouts : public Scenario {
  protected:
+  void TearDown() override {
+    Scenario::TearDown();
+    Limit::shrink = nullptr;
+  }
+
   /// On the first node. Its window has yet to end.
   const Attempt& promise(Trial& trial, Duration length = 10ms) {
     return accepted(trial.submit(decision(module(0), 500ms, length)));
@@ -169,12 +175,53 @@ TEST_P(AbsentReadouts, AreWrittenOffOnceTheirDumpsKeepANewOneOut) {
     trial.submit(dump());
   }
   const Attempt& promised = promise_dump(trial);
+  const Attempt& ordinary = promise(trial);
   cut_off(trial);
   trial.run_for(10s);
   EXPECT_TRUE(promised.is_open());
   EXPECT_EQ(answered(trial.submit(dump())).refusal, RefusalReason::busy);
   EXPECT_EQ(answered(promised).complete, false);
   EXPECT_EQ(answered(trial.submit(dump())).complete, false);
+  expect_complete_once_it_is_back(trial, ordinary);
+}
+
+TEST_P(AbsentReadouts, AreNotWrittenOffForDumpsThatWouldStayOpenAnyway) {
+  Trial& trial = begin();
+  const auto far_ahead = [&] {
+    Decision later = dump();
+    later.t += 20s;
+    return later;
+  };
+  for (size_t count = 1; count < max_open_dumps; ++count) {
+    trial.submit(far_ahead());
+  }
+  const Attempt& promised = accepted(trial.submit(far_ahead()));
+  cut_off(trial);
+  EXPECT_EQ(answered(trial.submit(dump())).refusal, RefusalReason::busy);
+  trial.run_for(25s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, ThatAreIncludedAgainGiveADumpTheRestOfItsWindow) {
+  Trial& trial = begin();
+  exclude_its_links(trial);
+  Decision long_one = dump();
+  long_one.after = 4s;
+  const Attempt& promised = accepted(trial.submit(long_one));
+  trial.run_for(2s);
+  const LinkId link = trial.config.links_of_readout(0).front();
+  const DetectorTime before = trial.loop.clock();
+  carry_out(SetExcluded{{link, link + 1}, false});
+  const TimeRange during{before - 10ms, trial.loop.clock() + 10ms};
+  trial.faults.crash(trial.leader(), 1s);
+  const std::vector<Gap> gaps = gaps_of(promised);
+  EXPECT_EQ(gaps.size(), trial.config.links_of_readout(0).size());
+  const SampleRange window = trial.config.detector.samples_in(long_one.window());
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.reason, GapReason::excluded);
+    EXPECT_TRUE(gap.link == link ? during.contains(trial.config.detector.time_of(gap.range.end))
+                                 : gap.range == window);
+  }
 }
 
 TEST_P(AbsentReadouts, AreNotWrittenOffForADumpThatWouldStillLackRoom) {
@@ -191,6 +238,46 @@ TEST_P(AbsentReadouts, AreNotWrittenOffForADumpThatWouldStillLackRoom) {
   EXPECT_EQ(refusal, RefusalReason::busy);
   trial.run_for(3s);
   expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreWrittenOffOnceTheWaitHasKeptTooMuchLogUnderAnyLeaders) {
+  constexpr size_t most_log = 3U << 20;
+  Limit::shrink = [](const Limit& limit) {
+    return limit.name == "log of a wait" ? size_t{most_log} : limit.usual;
+  };
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  const auto waited = [&] { return trial.ledger.state().absent_readouts.at(0).waited_bytes; };
+  const auto log_until = [&](auto is_enough) {
+    for (int count = 0; count < 1000 && !is_enough(); ++count) {
+      ASSERT_EQ(answered(trial.submit(decision(module(3), 0s, 1ms))).complete, true);
+    }
+  };
+  log_until([&] { return waited() >= most_log * 2 / 3; });
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(8s);
+  EXPECT_TRUE(promised.is_open());
+  EXPECT_EQ(waited(), most_log * 2 / 3);
+  log_until([&] { return !promised.is_open(); });
+  EXPECT_EQ(promised.complete, false);
+}
+
+TEST_P(AbsentReadouts, AreWrittenOffOnceTheirTriggersLeaveNoPlaces) {
+  constexpr size_t places = 32;
+  Limit::shrink = [](const Limit& limit) {
+    return limit.name == "unsaved triggers" ? size_t{places} : limit.usual;
+  };
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  for (size_t count = 1; count < places; ++count) {
+    trial.submit(decision(module(0), 500ms));
+  }
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  EXPECT_TRUE(promised.is_open());
+  EXPECT_EQ(answered(promised).complete, false);
+  trial.run_for(1s);
+  EXPECT_EQ(answered(trial.submit(decision(module(3)))).complete, true);
 }
 
 TEST_P(AbsentReadouts, AreNotWrittenOffForRoomThatIsSetAsideForADump) {

@@ -200,7 +200,7 @@ TEST_P(Holes, AHoleWithAllPagesOfManyLeadersHidesNoEarlierOne) {
   EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
 }
 
-TEST_P(Holes, IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage) {
+TEST_P(Holes, TheHoldIsNotOverfilledByAStandbyThatRemembersALostPage) {
   Trial& trial = begin_with_losses();
   const Node& remembering = trial.node(Role::trigger, (trial.leader().index + 1) % 3);
   const auto crash_the_others = [&](Duration length) {
@@ -225,12 +225,12 @@ TEST_P(Holes, IsExpectedToFailToKeepWithinTheHoldIfAStandbyRemembersALostPage) {
   }
   trial.faults.pause(remembering.id, 2s);
   crash_the_others(50ms);
-  accepted(trial.submit(decision(module(0), 7800ms, most_of_the_hold)));
+  const Attempt& second = accepted(trial.submit(decision(module(0), 7800ms, most_of_the_hold)));
   trial.run_for(2s);
   crash_the_others(2s);
   knock_out_all(Role::builder, 6s);
   trial.run_for(6s);
-  EXPECT_TRUE(trial.bounds.has_shown_bug_991());
+  EXPECT_EQ(answered(second).complete, true);
   settle();
 }
 

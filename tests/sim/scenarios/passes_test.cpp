@@ -1,7 +1,5 @@
 // A clock comes by the same times twice, while somebody who should notice cannot (R2). In every trial the
 // RecordChecker requires that complete records have one pass, and agree.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -105,7 +103,6 @@ TEST_P(TwoPasses, ATriggerThatWaitsThroughARebootAndATakeoverIsNotCompleteWithTh
   EXPECT_EQ(gaps_of(waiting).size(), 1);
 }
 
-/// It is expected to fail.
 TEST_P(TwoPasses, ANewLeaderKnowsWhatTheOldRingsHadPassed) {
   Trial& trial = begin(small_config({.readouts = 3}));
   for (const Node& builder : trial.config.nodes_of(Role::builder)) {
@@ -115,9 +112,31 @@ TEST_P(TwoPasses, ANewLeaderKnowsWhatTheOldRingsHadPassed) {
   const Attempt& waiting = accepted(trial.submit(first));
   trial.faults.crash(trial.leader(), 5s);
   reboot_at(trial, first.t - 500ms);
-  answered(waiting);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting.complete, false) << "bug 1060: it has the second pass",
-                          "bug 1060");
+  EXPECT_EQ(answered(waiting).complete, false);
+}
+
+TEST_P(TwoPasses, ANewLeaderKnowsOfAWindowThatPassedLongAfterItsPage) {
+  Trial& trial = begin(small_config({.readouts = 3}));
+  const Decision first = decision(AllModules{}, 400ms);
+  const Attempt& waiting = accepted(trial.submit(first));
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.pause(builder.id, 2s);
+  }
+  trial.run_for(first.t + 250ms - trial.loop.clock());
+  trial.faults.crash(trial.leader(), 5s);
+  reboot_at(trial, first.t - 500ms);
+  EXPECT_EQ(answered(waiting).complete, false);
+}
+
+TEST_P(TwoPasses, ANewLeaderKnowsOfTheFirstFromAnIncompleteRecord) {
+  Trial& trial = begin_with(3);
+  trial.faults.crash(trial.node(Role::link, 1), 100ms);
+  trial.run_for(50ms);
+  const Decision first = decision();
+  ASSERT_EQ(answered(trial.submit(first)).complete, false);
+  trial.faults.crash(trial.leader(), 5s);
+  reboot_at(trial, first.t - 300ms);
+  EXPECT_EQ(answered(trial.submit(again(first))).complete, false);
 }
 
 TEST_P(TwoPasses, AnInterimRecordOfTheSecondIsNotCompletedByTheNextLeader) {
