@@ -107,7 +107,9 @@ Result<> list(const Source& source, const ListOptions& options) {
   };
   const Result<std::optional<std::string>> losses = find_known_losses(**client);
   PLUCK_TRY(losses);
-  return options.for_each_run(**client, *query, [&](const RunInfo& run) {
+  RecordQuery search = *query;
+  search.incomplete = search.incomplete && !*losses;  // The log does not tell which runs have lost packs.
+  return options.for_each_run(**client, search, [&](const RunInfo& run) {
     return *losses && !run.released ? read_checked_records(**client, run, *query, print)
                                     : (*client)->read_records(run, *query, print);
   });

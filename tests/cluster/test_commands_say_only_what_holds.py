@@ -36,6 +36,7 @@ def test_list_tells_of_a_loss_that_the_cluster_knows(running):
     listed = cluster.objects("list")
     assert len(listed) == 3 and incomplete(listed) == damaged != []
     assert [record["trigger"] for record in cluster.objects("list", "--incomplete")] == damaged
+    assert incomplete(cluster.objects("list", "--all-runs", "--incomplete")) == damaged
     assert "run 1 is lost" in cluster.pluck("runs").stderr
 
 
