@@ -34,4 +34,8 @@ lost the lead moved in 11 of 11 trials, and no wait was over 1.6 s. With 20% bot
 Waits of up to 1.7 s also came seconds after the lead had left, while the host's builder and storage node were still in use.
 With jobs going round builders that fail at them, 3 of 12 trials at a load of over 100 were still over 2 s, and the longest was 2.2 s.
 
+**Third attempt, which failed.** The leader offered the lead after two late probes on each path, in place of three. With 20% lost both ways, 4 of 30 trials had a wait of 2 s or more, and the longest was 3.0 s.
+Without the change it was 2 of 30, and 2.3 s. The machine's load was about 275 and 105, so the two are not comparable, but the change does not restore the promise, and was dropped.
+In both sets about a third of the longest waits began over 2 s into the fault, one of them of 2.4 s. So the host's builder and storage node would probably have to be left out as quickly as its leader.
+
 **Test.** In `test_lossy_leader.py`, `test_a_leader_that_loses_packets_gives_way` passes for both directions. The test of the 2 s is expected to fail. It is not strict, since the losses are random.
