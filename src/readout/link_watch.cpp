@@ -13,6 +13,8 @@ constexpr Duration after_a_loss = 300ms;
 constexpr Duration long_gap = 100ms;
 /// A leader that still asks this long after a gap has committed it, or has logged nothing since.
 constexpr Duration long_gap_memory = 60s;
+/// No chance loss of packets is so long, so the module's other links most likely have the same gap.
+constexpr Duration shared_gap = 10ms;
 constexpr Duration retelling_time = 1s;
 
 /// A few probes are enough: where nearly all samples are missing, one gap is a good description.
@@ -44,22 +46,32 @@ uint64_t last_gap(const Ring& ring, SampleRange range) {
   return range.end - begin;
 }
 
-/// The gaps that have the last `count` missing samples before `end`. None if they are too many, or too far
-/// apart.
-std::vector<SampleRange> last_gaps(const Ring& ring, SampleIndex end, int64_t count) {
-  constexpr int64_t most_frames = 4096;
-  SampleSet gaps;
-  const SampleIndex earliest =
-      std::max(SampleIndex{0}, end - std::min(most_frames, ring.slots()) * frame_samples);
-  while (count > 0 && end > earliest && gaps.ranges.size() <= max_told_gaps) {
+/// The gaps that have the last `count` missing samples before `end`. If they are too many, or too far apart,
+/// only those of at least `long_samples`, which other links may share.
+std::vector<SampleRange> last_gaps(const Ring& ring, SampleIndex end, int64_t count, int64_t long_samples) {
+  int64_t steps_left = 16384;  // Beside the frames that are missing whole.
+  std::vector<SampleRange> gaps;
+  const SampleIndex earliest = std::max(SampleIndex{0}, end - ring.slots() * frame_samples);
+  const size_t most_gaps = count < long_samples ? max_told_gaps : SIZE_MAX;
+  while (count > 0 && end > earliest && steps_left > 0 && gaps.size() <= most_gaps) {
     const SampleIndex first = start_of_frame(end - 1);
     const SampleIndex begin = start_of_gap(ring, end);
     const SampleRange gap{std::max(begin, end - count), end};
-    gaps.add(gap);
+    if (!gaps.empty() && gaps.back().begin == gap.end) {
+      gaps.back().begin = gap.begin;
+    } else if (!gap.empty()) {
+      gaps.push_back(gap);
+    }
+    steps_left -= gap.size() < frame_samples ? 1 : 0;
     count -= gap.size();
     end = first + std::bit_width(bits_of({first, begin}) & ~ring.samples_in(frame_of(first)));
   }
-  return count == 0 && gaps.ranges.size() <= max_told_gaps ? gaps.ranges : std::vector<SampleRange>{};
+  if (count > 0 || gaps.size() > max_told_gaps) {
+    std::erase_if(gaps, [&](SampleRange gap) { return gap.size() < long_samples; });
+    gaps.resize(std::min(gaps.size(), max_told_gaps));
+  }
+  std::ranges::reverse(gaps);
+  return gaps;
 }
 
 }  // namespace
@@ -205,7 +217,7 @@ void LinkWatch::note_telling(const Ring& ring, Epoch leader) {
   has_untold_wait_ = false;
   has_new_losses_ = told != losses_.end;
   const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - told, lost_until_.value));
-  told_gaps_ = last_gaps(ring, lost_until_, is_scattered_ ? untold : 0);
+  told_gaps_ = last_gaps(ring, lost_until_, is_scattered_ ? untold : 0, shared_gap / geometry_.sample_period);
   if (!is_scattered_) {
     remember_if_long({lost_until_ - untold, lost_until_});
   }

@@ -33,18 +33,18 @@ std::optional<Outage::Cause> cause_of(std::optional<LinkTrouble> trouble) {
   return is_wrong_clock(*trouble) ? Outage::Cause::wrong_clock : Outage::Cause::link_stalled;
 }
 
-/// Whether they make up just so many samples. They do not if an earlier answer was lost.
-bool lists_its_gaps(const LinkProgress& link, int64_t samples) {
+/// How many of so many lost samples are in none of the gaps. Nothing if those cannot be among them.
+std::optional<int64_t> beside_its_gaps(const LinkProgress& link, int64_t samples) {
   if (link.gaps.size() > max_told_gaps) {
-    return false;
+    return std::nullopt;
   }
   for (const SampleRange gap : link.gaps) {
     if (gap.empty() || gap.begin < SampleIndex{0} || gap.end > link.lost_until || gap.size() > samples) {
-      return false;
+      return std::nullopt;
     }
     samples -= gap.size();
   }
-  return samples == 0;
+  return samples;
 }
 
 }  // namespace
@@ -316,11 +316,11 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
         skips_.push_back(skip);
       }
     };
-    if (lists_its_gaps(link, samples)) {
+    const std::optional<int64_t> unplaced = beside_its_gaps(link, samples);
+    if (unplaced) {
       std::ranges::for_each(link.gaps, [&](SampleRange gap) { note(gap, false); });
-    } else {
-      note({link.lost_until - samples, link.lost_until}, link.is_scattered);
     }
+    note({link.lost_until - unplaced.value_or(samples), link.lost_until}, link.is_scattered);
   }
 }
 

@@ -29,6 +29,38 @@ TEST(LinkWatch, ALinkThatWritesIsWaitedForOnlyUpToTheLongestLag) {
   EXPECT_TRUE(is_given_up(longest + 1s));
 }
 
+TEST(LinkWatch, AnOutageIsPlacedAmongAnyNumberOfLostPackets) {
+  for (const int64_t lost_packets : {1, 100}) {
+    Config config = small_detector();
+    config.detector.sample_period = 640ns;
+    HeapRings rings(config);
+    LinkWatch watch(config, {});
+    SampleIndex next = start_of_frame(config.detector.sample_from(detector_time(0) + 1000h));
+    RingWriter writer(rings.layout, rings.memory, 0);
+    const auto write_after = [&](int64_t gap) {
+      const SampleRange range{next + gap, next + gap + frame_samples};
+      next = range.end;
+      writer.write(range.begin, {1, static_cast<uint64_t>(range.begin.value)},
+                   true_samples(config, LinkId{0}, range), never_set(config.detector.time_of(next)));
+    };
+    const auto tell = [&] {
+      const HostTime now = never_set(config.detector.time_of(next));
+      watch.observe(rings.ring(0), now.steady, now.clock);
+      watch.note_telling(rings.ring(0), Epoch{1});
+    };
+    write_after(0);
+    tell();
+    const SampleRange outage{next, next + 12'000 * frame_samples};
+    write_after(outage.size());
+    for (int64_t packet = 0; packet < 1000; ++packet) {
+      write_after(packet < 1000 - lost_packets ? 0 : frame_samples);
+    }
+    tell();
+    const std::vector<SampleRange> gaps = watch.progress(LinkId{0}).value().gaps;
+    EXPECT_EQ(std::ranges::count(gaps, outage), 1) << lost_packets;
+  }
+}
+
 TEST(LinkWatch, ALaggingLinkIsWaitedForAgainAsSoonAsItResumes) {
   HeapRings rings;
   const Geometry& detector = rings.config.detector;
