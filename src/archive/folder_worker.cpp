@@ -77,7 +77,8 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
   PLUCK_TRY(line.send(encode(call).view()).map_error(note_death));
   // Time in which this process was stopped does not count.
   for (Duration waited{}; !line.has_news(look_every); look_()) {
-    if ((waited += look_every) > patience_) {
+    waited += look_every;
+    if (waited > patience_) {
       return tl::unexpected(error_.emplace(failure("{} does not answer", call.path).value()));
     }
   }

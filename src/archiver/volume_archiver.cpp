@@ -259,7 +259,17 @@ Result<> VolumeArchiver::fill_in_place(VolumePair volume) {
 }
 
 Result<> VolumeArchiver::fill_with_hosts(VolumePair& volume, const VolumeAttempt& attempt) {
-  PLUCK_TRY(volume.make_folders());
+  const Result<> made = volume.make_folders();
+  // A disk may have left since the task began, and its bare mount point is to stay empty.
+  for (size_t copy = 0; copy < options_.folders.size(); ++copy) {
+    if (const fs::path& draft = volume.folders().at(copy);
+        is_absent(options_.folders.at(copy) / mark_file_name)) {
+      rmdir(draft.c_str());
+      rmdir(draft.parent_path().c_str());
+    }
+  }
+  PLUCK_TRY(check_marks(options_.folders, options_.marks));
+  PLUCK_TRY(made);
   const Result<bool> has_any = fill(volume, {}, &attempt);
   PLUCK_TRY(has_any);
   if (!*has_any) {

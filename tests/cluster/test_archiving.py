@@ -29,6 +29,8 @@ from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_p
 from harness.heavy import HEAVY, play
 from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
 from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
+from harness.freeing import wait_until_freed
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 from test_holes import cold_start_without
 
@@ -141,6 +143,32 @@ def test_one_that_wakes_without_locks_spoils_nothing(running, last_step):
     assert_hold(pair, packs)
 
 
+def test_a_manifest_that_both_folders_lack_is_made_again_from_the_stored_log(running):
+    cluster, _ = stopped_run(running)  # It stays unarchived, so the next run's log is not freed.
+    cluster.start_run()
+    save(cluster, "second", 12)
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster), *SMALL_FILES, run=2)
+    assert_freed(cluster, 2)
+    for folder in pair:
+        (volumes(folder, 2)[0] / "manifest.json").unlink()
+    archive(cluster, pair, run=2)
+    assert blobs_in(pair[0], 2) == blobs_in(pair[1], 2) and len(keys_in_index(volumes(pair[1], 2)[0])) == 12
+
+
+@open_bug(1263, "a manifest that both folders lack is not made again once the log is freed")
+def test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log(running):
+    cluster = running(**SMALL)
+    save(cluster, "freed key", 1)
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster))
+    wait_until_freed(cluster, "freed key")
+    for folder in pair:
+        (volumes(folder)[0] / "manifest.json").unlink()
+    with known_bug():
+        archive(cluster, pair)
+
+
 def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
     cluster, _ = stopped_run(running)
     a, b, c, d = folders(cluster, *"abcd")
@@ -176,9 +204,6 @@ def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
     assert f"--new-folder {a}" in archive(cluster, (a, b), expect=1).stderr
     archive(cluster, (a, b), "--new-folder", a)
     assert {mark: mark.read_bytes() for mark in marks} == marks
-    for folder in (a, b):
-        (volumes(folder)[0] / "manifest.json").unlink()
-    archive(cluster, (a, b))
     assert blobs_in(a) == blobs_in(b) and len(keys_in_index(in_b)) == 12
 
     assert str(a) in archive(cluster, (c, d), expect=1).stderr

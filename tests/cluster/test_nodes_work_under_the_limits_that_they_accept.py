@@ -53,10 +53,10 @@ def test_a_large_volume_is_archived_under_a_file_size_limit_that_up_accepts(conf
     settings = {**ARCHIVE, "detector.hold_s": 1}  # So that the rings are within the limit.
     cluster = configured(detector=detector, readouts=1, builders=1, settings=settings)
     archives.folders(cluster)
-    up = cluster.pluck("up", "--detach", expect=None, **under(resource.RLIMIT_FSIZE, 260 * MIB))
-    if up.returncode != 0:
-        assert "ulimit -f" in up.stderr
-        return
+    refusal = cluster.pluck("up", "--detach", expect=2, **under(resource.RLIMIT_FSIZE, 260 * MIB)).stderr
+    assert "ulimit -f" in refusal
+    least = 1024 * int(refusal.partition("the nodes need ")[2].partition(".")[0])
+    cluster.pluck("up", "--detach", **under(resource.RLIMIT_FSIZE, least))
     cluster.start_run()
     pulser = cluster.spawn("pulse", "--hz", 20, "--before", 0, "--after", "50ms")
     folders = list(map(cluster.folder, STORAGE))

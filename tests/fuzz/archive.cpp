@@ -42,17 +42,22 @@ void read_manifest(ByteView input) {
   }
 }
 
-std::vector<Bytes> blob_file_seeds() {
+Bytes blob_file_seed(uint32_t format) {
   const Bytes blob = Bytes::copy_of("page");
+  const uint64_t head = blob_head_bytes(format);
   const auto entry = [&](uint64_t serial) {
     return encode_blob_entry({{9, serial},
-                              blob_file_header_bytes + serial * blob.size(),
+                              blob_file_header_bytes + head + serial * (head + blob.size()),
                               blob.size(),
                               checksum(blob.view()),
                               PageNumber{serial + 1}});
   };
-  return {Bytes::join(std::array{blob_file_header(first_archive_format), blob, blob, entry(0), entry(1),
-                                 blob_file_trailer(2)})};
+  return Bytes::join(std::array{blob_file_header(format), entry(0).slice(0, head), blob,
+                                entry(1).slice(0, head), blob, entry(0), entry(1), blob_file_trailer(2)});
+}
+
+std::vector<Bytes> blob_file_seeds() {
+  return {blob_file_seed(first_archive_format), blob_file_seed(volume_format)};
 }
 
 /// Gives a good checksum to all that may be entries of the index.
