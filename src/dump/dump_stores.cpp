@@ -9,6 +9,9 @@ namespace {
 constexpr Duration question_patience = 1s;
 constexpr Duration shunning = 250ms;
 constexpr Duration stuck_after = 2s;
+/// Half of what a ShareWriter may have in hand, and for longer than a sync should take.
+constexpr size_t lagging_puts = 24;
+constexpr Duration lagging_after = 100ms;
 
 }  // namespace
 
@@ -60,6 +63,12 @@ bool DumpStores::is_fit(StorageId node) const {
                                                               world_.now() >= failure->second.shunned_until));
 }
 
+/// A slow node keeps answering, and so never fails. But a writer stops once all its packs wait there.
+bool DumpStores::lags(StorageId node) const {
+  const std::multiset<Instant>& puts = unanswered_[node.value];
+  return puts.size() >= lagging_puts && world_.now() - *puts.begin() > lagging_after;
+}
+
 std::optional<StorageId> DumpStores::third_node(const BlobRef& blob) const {
   for (uint32_t step = 1; step < size(); ++step) {
     if (const StorageId node{(blob.second_copy.value + step) % size()};
@@ -75,15 +84,20 @@ std::optional<StorageId> DumpStores::choose(const Blob& blob) {
   if (const std::optional<StorageId> third = blob.twin_of ? third_node(*blob.twin_of) : std::nullopt) {
     return third;
   }
-  if (is_fit(place().first)) {
-    return place().first;
-  }
-  for (uint32_t step = 0; step < size(); ++step) {
-    if (const StorageId node{(place().second.value + step) % size()}; is_fit(node)) {
+  std::optional<StorageId> least_busy;
+  for (uint32_t step = 0; step <= size(); ++step) {
+    const StorageId node = step == 0 ? place().first : StorageId{(place().second.value + step - 1) % size()};
+    if (!is_fit(node)) {
+      continue;
+    }
+    if (!lags(node)) {
       return node;
     }
+    if (!least_busy || unanswered_[node.value].size() < unanswered_[least_busy->value].size()) {
+      least_busy = node;
+    }
   }
-  return std::nullopt;
+  return least_busy;
 }
 
 void DumpStores::send(StorageId node, Put put) {
@@ -93,8 +107,10 @@ void DumpStores::send(StorageId node, Put put) {
   const Blob blob = put.blob;
   const StorageId partner = domain_of(node) == domain_of(place().second) ? place().first : place().second;
   const BlobRef ref{blob.id, total_size(blob.parts), blob.checksum, node, partner};
-  const auto on_answer = [this, ref, put = std::move(put)](const std::optional<PutDone>& answer,
-                                                           const Bytes& /*payload*/) {
+  const auto sent = unanswered_[node.value].insert(world_.now());
+  const auto on_answer = [this, ref, sent, put = std::move(put)](const std::optional<PutDone>& answer,
+                                                                 const Bytes& /*payload*/) {
+    unanswered_[ref.first_copy.value].erase(sent);
     if (answer && answer->stored == StorageOutcome::yes) {
       failures_.erase(ref.first_copy);
       failing_since_ = never;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "blob/dump_places.h"
 #include "blob/storage_calls.h"
@@ -11,7 +12,8 @@ namespace pluck {
 /// The storage nodes, as one readout node's dumps use them.
 ///
 /// A blob is put on one node, and that node makes the second copy (storage/dump_drain.h). It is the first
-/// of the node's DumpPlace. While that fails, the second and then any other stand in: a ring does not wait.
+/// of the node's DumpPlace. While that fails or lags, the second and then any other stand in: a ring does not
+/// wait.
 class DumpStores {
  public:
   DumpStores(World& world, const Config& config, uint32_t readout);
@@ -64,6 +66,7 @@ class DumpStores {
 
   StorageCalls& line_of(Peer peer);
   bool is_fit(StorageId node) const;
+  bool lags(StorageId node) const;
   std::optional<StorageId> choose(const Blob& blob);
   std::optional<StorageId> third_node(const BlobRef& blob) const;
   void send(StorageId node, Put put);
@@ -81,6 +84,7 @@ class DumpStores {
   StorageCalls detours_;
   std::deque<Put> waiting_;
   std::map<StorageId, Failure> failures_;
+  std::vector<std::multiset<Instant>> unanswered_{size()};  ///< By node: when each put was sent.
   Instant failing_since_ = never;
 };
 
