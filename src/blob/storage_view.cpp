@@ -326,7 +326,9 @@ void StorageView::review_keeping() {
   const uint64_t least =
       assured_room(rooms) < bytes_to_keep_ ? std::min(to_keep_.front().wanted, bytes_to_keep_) : 0;
   const uint64_t wanted = std::max(least, room_to_keep(rooms, bytes_to_keep_));
-  const uint64_t promised = room_to_keep(rooms, promised_bytes_);
+  // A new leader does not know what that was, so any of it may be needed.
+  const uint64_t promised = std::max(room_to_keep(rooms, promised_bytes_),
+                                     assured_room(rooms) < bytes_to_keep_ ? bytes_to_keep_ : 0);
   struct Pool {
     uint64_t users = 0;
     uint64_t kept = 0;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration measure_interval = 250ms;
 constexpr uint64_t largest_reserve_bytes = 512U << 20;
+constexpr uint64_t least_ample_bytes = 8U << 20;
 /// For the segments that are open at once, whatever their size.
 constexpr uint64_t reserved_inodes = 16;
 /// Far less than a full segment, since one may be finished early.
@@ -140,6 +141,8 @@ bool SpaceWatch::keep(RoomToKeep room) {
     next_measure_ = {};
   }
   to_keep_ = room;
+  recent_needs_.pop_front();
+  recent_needs_.push_back(std::max(room.wanted, room.promised));
   measured_for_ = std::min(measured_for_, room.wanted);
   return is_more;
 }
@@ -153,7 +156,10 @@ uint64_t SpaceWatch::choose_kept_bytes() const {
   const uint64_t reserve = reserve_for(space_.total_bytes);
   const uint64_t written = writer_.written_bytes() - written_before_;
   if (space_.free_bytes < reserve / 2) {
-    return kept;  // Something else has filled the filesystem, and might take all that came free.
+    // Something else has filled the filesystem, and might take all that came free. So only what is far beyond
+    // any need goes.
+    const uint64_t ample = std::max(2 * std::ranges::max(recent_needs_), least_ample_bytes);
+    return kept + space_.spare_bytes > 2 * ample ? ample : kept;
   }
   // Near the end the node's own writes come out of what it keeps, and so leave the reserve free.
   const uint64_t free = less(space_.free_bytes, written);

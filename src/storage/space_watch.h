@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "format/storage_messages.h"
 #include "storage/inventory.h"
 #include "storage/segment_writer.h"
@@ -80,6 +82,8 @@ class SpaceWatch {
   Disk::Space space_;
   bool is_known_ = false;
   std::optional<RoomToKeep> to_keep_;
+  /// What the latest requests have needed. A new leader asks for nothing until it has read the log.
+  std::deque<uint64_t> recent_needs_ = std::deque<uint64_t>(32, UINT64_MAX / 2);
   uint64_t measured_for_ = 0;         ///< What was wanted when the last measurement began.
   uint64_t kept_for_log_ = 0;         ///< On the filesystem.
   uint64_t restored_in_reserve_ = 0;  ///< Since repair last had room.

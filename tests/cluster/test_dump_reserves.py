@@ -39,6 +39,15 @@ def test_another_program_leaves_a_dump_its_room(configured, cleanup):
         sleep_until(now() + SECOND // 5)
     (outcome,) = client.finish()
     assert outcome.last["complete"]
+    eventually(lambda: kept_bytes(cluster) < 40_000_000, "the rest to be given back")
+
+
+def kept_bytes(cluster):
+    kept = 0
+    for file in cluster.folder("storage-0").glob("blobs/ballast-promised*"):
+        with contextlib.suppress(FileNotFoundError):
+            kept += file.stat().st_size
+    return kept
 
 
 def test_a_dump_keeps_its_room_while_it_waits_for_a_readout_node(running):
@@ -46,11 +55,7 @@ def test_a_dump_keeps_its_room_while_it_waits_for_a_readout_node(running):
     cluster = running(detector=detector, readouts=2, builders=1, settings={"detector.hold_s": 1})
 
     def has_its_room():
-        kept = 0
-        for file in cluster.folder("storage-0").glob("blobs/ballast-promised*"):
-            with contextlib.suppress(FileNotFoundError):
-                kept += file.stat().st_size
-        return kept > 10_000_000
+        return kept_bytes(cluster) > 10_000_000
 
     accepted(cluster, decision("sn", after=200 * SECOND, modules=[1], dump=True))
     eventually(has_its_room, "the allocation")

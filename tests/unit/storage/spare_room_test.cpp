@@ -35,6 +35,23 @@ TEST(KeptRoom, TakesThePacksAfterSomethingElseHasFilledTheDisks) {
   }
 }
 
+TEST(KeptRoom, OnFilledDisksOutlastsATakeoverButNotTheNeed) {
+  SimulatedStorage storage;
+  keep_room(storage, 200 * mebibyte);
+  fill_disks(storage);
+  storage.loop.run_for(2s);
+  const StorageOrders orders = storage.leader->orders.value();
+  storage.leader = storage.new_client();
+  storage.leader->orders = orders;
+  storage.loop.run_for(1s);
+  keep_room(storage, 200 * mebibyte);
+  storage.loop.run_for(20s);
+  EXPECT_GT(storage.total("kept_bytes"), 599 * mebibyte);
+  keep_room(storage, 0);
+  storage.loop.run_for(10s);
+  EXPECT_LE(storage.total("kept_bytes"), 48 * mebibyte);
+}
+
 TEST(KeptRoom, StillCountsAsRoomAndIsGivenBack) {
   SimulatedStorage storage;
   const uint64_t room = storage.leader->blobs->free_bytes();
