@@ -1,6 +1,6 @@
 # A dump stays on a slow storage node, and loses samples
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking the suspected limits.
 
@@ -9,6 +9,10 @@ The gaps that were looked at were `overwritten`. With that node at full speed th
 
 **Cause,** by reading. `DumpStores::choose` leaves the first node only when a write fails. A write fails only once its node has answered nothing for up to 2 s, so a trickle of answers keeps the writer there, however far it falls behind.
 
-**Fix.** Not tried, for lack of time. The writer could send packs to another node too, once it is half a buffer behind.
+**Fix.** A writer falls behind only once all 48 packs that it may have in hand wait for a node. So a node with 24 unanswered puts, the oldest for over 0.1 s, gets no more while another is less busy.
+To wait until the writer is half a buffer behind would leave all 48 with the slow node.
 
-**Test.** `test_a_dump_is_complete_although_its_first_node_turns_slow` is expected to fail, and did in 8 runs of 8. It may also pass, since a stall of the machine can silence the node, which sends the packs elsewhere.
+**Cost.** Those first copies cross the network, and add to another host's disk.
+
+**Test.** `test_a_dump_is_complete_although_its_first_node_turns_slow`, which failed in 8 runs of 8 before, and `DumpStores.GoRoundTheFirstNodeOnlyIfItCannotKeepUp`.
+The first needs a machine that keeps up with its links: beside nine other clusters on four busy cores it failed 3 runs of 4.

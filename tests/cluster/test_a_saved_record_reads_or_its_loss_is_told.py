@@ -17,6 +17,7 @@ from harness.histories import (
     cut_power,
     salvage,
     save,
+    start_hosts,
     start_in_doubt,
     verdict,
 )
@@ -124,6 +125,26 @@ def test_a_record_that_is_saved_in_a_stall_of_other_racks_reads_without_its_own(
 
 
 def test_the_folder_of_a_running_cluster_is_copied_and_then_deleted(running):
+    for _ in range(TRIES):
+        cluster = running(**ONE_HOST)
+        save(cluster, "early", 2)
+        resume = cluster.fail("pause", "everything", pids=cluster.servers())
+        copy_state(cluster.root / "state", cluster.root / "moved")
+        resume()
+        saved = try_to_save(cluster, "during the move")
+        resume = cluster.fail("pause", "everything", pids=cluster.servers())
+        shutil.rmtree(cluster.root / "state")
+        resume()
+        saved |= try_to_save(cluster, "after the move", 1)
+        cluster.kill_everything()
+        cluster.reconfigure(settings={"cluster.dir": "moved"})
+        start_hosts(cluster)
+        if cluster.servers():  # A start that is refused tells of it too.
+            assert_read_or_told(cluster, saved)
+        cut_power(cluster)
+
+
+def test_a_salvage_goes_on_after_such_a_move(running):
     cluster = running(**ONE_HOST)
     save(cluster, "early", 2)
     resume = cluster.fail("pause", "everything", pids=cluster.servers())

@@ -9,7 +9,6 @@ import pytest
 
 from checker.detector import Detector
 from harness import processes
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_dump_faults import dump
 
@@ -30,7 +29,6 @@ def throttle(pid, bytes_per_s, until):
 
 
 @pytest.mark.heavy
-@open_bug(1320, "a dump stays on a slow storage node", always_shows=False)
 def test_a_dump_is_complete_although_its_first_node_turns_slow(running):
     cluster = running(detector=DETECTOR, readouts=1, builders=1, settings={"detector.hold_s": 1})
     time.sleep(1.5)  # For the rings to have the window's beginning.
@@ -42,5 +40,4 @@ def test_a_dump_is_complete_although_its_first_node_turns_slow(running):
         pytest.skip("this machine's disk is too slow or too small for the dump")
     throttle(pid, 20e6, line["t"] + line["after"])
     (outcome,) = client.finish()
-    with known_bug():
-        assert outcome.last["complete"]
+    assert outcome.last["complete"]
