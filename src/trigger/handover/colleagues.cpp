@@ -124,7 +124,8 @@ bool Colleagues::on_message(Peer peer, const Message& message) {
     return check->on_message(message);
   }
   Line& line = *std::ranges::find(lines_, peer, &Line::peer);
-  const Duration wait = line.wait_until(world_.now());
+  // Once its own round is overdue, this node is not looking, so the answer may have been here since.
+  const Duration wait = line.wait_until(std::min(world_.now(), next_round_));
   const std::optional<Instant> asked_at = std::exchange(line.asked_at, std::nullopt);
   return asked_at && dispatch<Fitness>(message, [&](Fitness fitness) {
            Path& path = paths_[line.colleague];
