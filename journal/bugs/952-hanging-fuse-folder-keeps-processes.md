@@ -12,6 +12,6 @@ Status: fixed
 
 Moving a reader's whole search into the worker was rejected, since its questions are closures over the log's state. Forking one was rejected too, since the leader is large and has threads.
 
-**Cost.** A reader starts a process for each folder that it uses, and each byte crosses a socket. `pluck archive` gives up after ten minutes without progress. A C++ program that finds no `pluck` of its version still reads in its own process, as it did.
+**Cost.** A reader starts a process for each folder that it uses, and each byte crosses a socket. One record by `Archive.waveforms` took 3 ms before, and takes 60 ms, since each call starts workers anew. `pluck archive` gives up after ten minutes without progress. A C++ program that finds no `pluck` of its version still reads in its own process, as it did.
 
 **Test.** The first four in `test_archive_folders_may_be_on_file_servers.py`.
