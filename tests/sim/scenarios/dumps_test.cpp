@@ -514,7 +514,10 @@ TEST_P(Dumps, TakeNoRoomForWhatHadLeftTheRings) {
   hold_up_the_drain(trial);
   Decision early = dump(100ms, module(0));
   early.before = 1h;
-  const Attempt& attempt = accepted(trial.submit(early));
+  const Attempt& attempt = trial.submit(early);
+  const Attempt& before_any_report = trial.submit(decision(module(1)));
+  accepted(attempt);
+  EXPECT_FALSE(answered(before_any_report).refusal);
   for (int count = 0; count < 20; ++count) {
     EXPECT_FALSE(answered(trial.submit(decision(module(1)))).refusal);
     trial.run_for(100ms);

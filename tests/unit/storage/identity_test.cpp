@@ -252,5 +252,24 @@ TEST(Identity, AFolderKeepsOneStamp) {
   EXPECT_THAT(storage.disks[0].files, testing::ElementsAre(testing::Key(testing::StartsWith("stamp-"))));
 }
 
+TEST(BlankFolder, HasTheLeaderWriteOneMorePage) {
+  SimulatedStorage storage;
+  BlobStore& leader = *storage.leader->blobs;
+  const auto write_page = [&](uint64_t number) {
+    leader.put_page(page_at(1, number), {Bytes::copy_of("page")}, [](BlobRef) {}, [](bool) {});
+    storage.loop.run_for(1s);
+  };
+  write_page(1);
+  EXPECT_FALSE(leader.awaits_new_page());
+  storage.world(1).crash();  // So that nothing refills the folder.
+  storage.world(2).crash();
+  storage.loop.run_for(1s);
+  storage.restart(0, &SimDisk::wipe);
+  storage.loop.run_for(3s);
+  EXPECT_TRUE(leader.awaits_new_page());
+  write_page(2);
+  EXPECT_FALSE(leader.awaits_new_page());
+}
+
 }  // namespace
 }  // namespace pluck

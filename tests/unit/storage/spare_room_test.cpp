@@ -41,15 +41,17 @@ TEST(KeptRoom, OnFilledDisksOutlastsATakeoverButNotTheNeed) {
   fill_disks(storage);
   storage.loop.run_for(2s);
   const StorageOrders orders = storage.leader->orders.value();
+  storage.world(1).crash();  // So the next leader finds no room assured.
+  storage.world(2).crash();
   storage.leader = storage.new_client();
   storage.leader->orders = orders;
   storage.loop.run_for(1s);
   keep_room(storage, 200 * mebibyte);
   storage.loop.run_for(20s);
-  EXPECT_GT(storage.total("kept_bytes"), 599 * mebibyte);
+  EXPECT_GT(storage.total("kept_bytes"), 199 * mebibyte);
   keep_room(storage, 0);
   storage.loop.run_for(10s);
-  EXPECT_LE(storage.total("kept_bytes"), 48 * mebibyte);
+  EXPECT_LE(storage.total("kept_bytes"), 16 * mebibyte);
 }
 
 TEST(KeptRoom, StillCountsAsRoomAndIsGivenBack) {
