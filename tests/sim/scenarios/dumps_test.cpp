@@ -504,6 +504,8 @@ TEST_P(Dumps, AreTakenOnlyWithRoomWhichTriggersThenLeaveThem) {
   while (!answered(trial.submit(decision(AllModules{}, 0s, 200ms))).refusal && trial.findings.all().empty()) {
     trial.run_for(200ms);
   }
+  constexpr uint64_t dump_bytes = 8'000'000;
+  EXPECT_LT(trial.cluster.disk(StorageId{0}).used_bytes() + dump_bytes, trial.config.storage_quota_bytes);
   EXPECT_THAT(gaps_of(answered(first, 60s)), IsEmpty());
   EXPECT_THAT(gaps_of(sharing), IsEmpty());
   require_all_to_fit(trial);
