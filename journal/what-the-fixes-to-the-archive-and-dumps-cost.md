@@ -23,3 +23,15 @@ ed4cbabf adds the fixes of bugs 902 to 1140. It was timed in the same way.
 | p99 at 300 kHz, ms | 50, 41, 36 | 37, 39, 37 |
 
 The rates, the medians and the cores were the same, and nothing was refused. A pair of runs took 1.8 s longer, and 1.2% more processor time. A first run near 100 ms has now shown twice, so it is probably no noise. Its cause is not known.
+
+## With claims ahead of a trigger's number
+
+783b2bd8 adds the fixes of 112, 876, 963, 1060 and 1105, among others. Other work held this machine up in the second and third runs, so their waits say little.
+
+| | 2f0afab | 783b2bd8 |
+|---|---|---|
+| p99 at 20 kHz, ms | 27, 38, 39 | 27, 32, 35 |
+| p99 at 300 kHz, ms | 49, 73, 151 | 41, 196, 68 |
+| Cores of the trigger nodes at 300 kHz | 2.11, 2.03, 2.12 | 2.06, 2.19, 2.11 |
+
+The rates were the same, and every trigger was saved complete. Each trial took 0.8 to 2.2 s longer from its start to its end, and the runs took 5% more processor time. The cause is not known. This time a warm-up came first, and no run at 20 kHz was near 100 ms.

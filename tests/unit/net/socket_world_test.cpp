@@ -12,6 +12,7 @@
 #include "net/frame.h"
 #include "net/handshake.h"
 #include "net/payload_loans.h"
+#include "net/seats.h"
 #include "net/send_queue.h"
 #include "net/setup.h"
 #include "support/loopback_cluster.h"
@@ -141,7 +142,8 @@ TEST_F(SocketWorldTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   std::vector<Message> sent{{950, pool.slice(0, max_body_bytes), pool}};
   constexpr MessageKind first = 10;  // A node's world answers some of the kinds below by itself.
   for (MessageKind kind = first; kind < first + 900; ++kind) {
-    if (kind != AskConfiguration::kind && !PayloadLoans::concerns(kind)) {  // And these.
+    if (kind != AskConfiguration::kind && kind != NoSeat::kind &&
+        !PayloadLoans::concerns(kind)) {  // And these.
       sent.push_back({kind, some(17), some(21)});
     }
   }
