@@ -41,7 +41,8 @@ def is_started(cluster):
 def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup, is_slow):
     cluster, disk = with_removable_disk(configured, cleanup)
     disk.unmount()
-    eventually(lambda: cluster.alarms_of("storage-2"), "the alarm")
+    # A node that is retired before it knows of this is first asked to pass its data on.
+    eventually(lambda: "not mounted" in str(cluster.alarms_of("storage-2")), "the alarm")
     retire(cluster)
     cluster.down()
 
