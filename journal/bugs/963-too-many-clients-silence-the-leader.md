@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only connections without credentials were bounded (`net/strangers.cpp`). Clients could take every descriptor, and a node could then accept or dial nobody.
 
-**Fix.** `net/seats.h`, for every role. A connection gets a seat while the process uses at most five eighths of its descriptors. Later ones are visitors, and are told so. A node that hears this answers, and stays. A submitter takes it for a refusal, and fails with the cause once most trigger nodes refuse it. Commands and readers go on as visitors, which share an eighth, with the oldest making room.
+**Fix.** `net/seats.h`, for every role. A connection gets a seat while the process uses at most five eighths of its descriptors. Later ones are visitors, and are told so. A node that hears this answers, and stays. A new submitter (see bug 1207) takes it for a refusal, and fails with the cause once most trigger nodes refuse it. Commands and readers go on as visitors, which share an eighth, with the oldest making room.
 
 Pushing out connections without a word was rejected on paper. Those that are left over dial again at once, and then push out `status` and other nodes as fast as each other.
 

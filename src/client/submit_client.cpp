@@ -1,6 +1,9 @@
 #include "client/submit_client.h"
 
+#include <algorithm>
+
 #include "client/lockout.h"
+#include "net/seats.h"
 #include "records/record.h"
 
 namespace pluck {
@@ -11,6 +14,16 @@ constexpr size_t max_queued_bytes = 4U << 20;
 /// A refused connection is no event, so it has to be looked for.
 constexpr Duration look_for_lockout_every = 50ms;
 constexpr Duration time_to_tell = 1s;
+
+/// Whether most trigger nodes would refuse this client even if they had seats.
+bool is_refused_for_good(const SocketWorld& world, const Config& config) {
+  const std::span<const Node> nodes = config.nodes_of(Role::trigger);
+  const auto refuses = [&](const Node& node) {
+    const std::optional<std::string> objection = world.objection_of(node.id);
+    return objection && *objection != no_seat_objection;
+  };
+  return 2 * std::ranges::count_if(nodes, refuses) > std::ssize(nodes);
+}
 
 }  // namespace
 
@@ -122,7 +135,11 @@ Instant SubmitClient::step() {
   if (has_told_all_) {
     has_told_all_ = !session_.has_untold_refusals();
   }
-  lockout_ = has_leader_ ? std::nullopt : pluck::lockout(*world_, config_);
+  was_served_ = was_served_ || has_leader_;
+  // Seats come free. After an outage, this client's own dead connections may be what fills them.
+  const bool waits_for_seat = was_served_ || finished_ < submitted_;
+  const bool goes_on = has_leader_ || (waits_for_seat && !is_refused_for_good(*world_, config_));
+  lockout_ = goes_on ? std::nullopt : pluck::lockout(*world_, config_);
   changed_.notify_all();
   return has_leader_ ? next : std::min(next, world_->now() + look_for_lockout_every);
 }

@@ -26,7 +26,8 @@ class SubmitClient final : private Machine {
   /// False if the deadline came first, or there is a lockout().
   bool wait_for_leader(Instant deadline);
   /// Why the cluster refuses this client's credentials, configuration or version, if it does. No call
-  /// waits while it does, though the client keeps trying until it is destroyed.
+  /// waits while it does, though the client keeps trying until it is destroyed. Full nodes count only
+  /// for a client that has never had a leader and has no open decision.
   std::optional<Error> lockout();
   /// Queues the batch, and then waits while too many decisions, or too many bytes of them, are open. False if
   /// the deadline came first, or there is a lockout(); the batch is queued all the same.
@@ -53,6 +54,7 @@ class SubmitClient final : private Machine {
   Session session_;
   std::function<void()> after_events_;
   std::deque<Submission> waiting_;  ///< Taken from the callers, and not yet by the session.
+  bool was_served_ = false;         ///< It has had a leader.
 
   std::mutex mutex_;  ///< Guards the six members after changed_.
   std::condition_variable changed_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/path_trial.h"
+#include "net/seats.h"
 
 namespace pluck {
 namespace {
@@ -75,8 +76,7 @@ void Connector::lost(Peer peer) {
 void Connector::note_no_seat(NodeId node, bool is_refusal) {
   crowded_.insert(node);
   if (is_refusal) {
-    note_refusal(
-        node, "it has as many clients as its limit on open files allows; end some, or raise its `ulimit -n`");
+    note_refusal(node, std::string(no_seat_objection));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <string_view>
 
 #include "net/world.h"
 
@@ -12,6 +13,10 @@ struct NoSeat {
   static constexpr MessageKind kind = 14;
   static constexpr FormatVersion added_in = 5;
 };
+
+/// The objection of a node that has sent NoSeat.
+constexpr std::string_view no_seat_objection =
+    "it has as many clients as its limit on open files allows; end some, or raise its `ulimit -n`";
 
 /// Keeps clients from using up a node's descriptors.
 ///
