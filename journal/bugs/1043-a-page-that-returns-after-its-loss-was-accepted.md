@@ -1,6 +1,6 @@
 # A log page that returns after its loss was accepted is deleted
 
-Status: open
+Status: fixed
 
 **Found by** the model that fixed [810](810-a-disk-that-returns-after-its-loss-was-accepted.md).
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** The log is freed up to one page number, and readers look for earlier pages only in the archive.
 
-**The fix to try.** List the pages that were given up in the orders, spare them as packs are spared, and let a supplement read them from the nodes. No attempt has been made.
+**Fix.** The command tells the leader which pages it gives up, and the log lists them until a report names them as verified. No order frees a listed page, and readers ask the storage nodes for it.
+So its records can be read as soon as the disk is back, and repeating the command puts it into a supplement.
 
-**Test.** `test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back` is expected to fail.
+**Test.** `test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back`, and `APageThatWasGivenUpIsSparedUntilItIsVerified`.
+
+**Cost.** A list of up to 64 ranges in each page. Beyond that it also spares archived pages between lost ones. A reader that meets such a page needs every storage node's answer again.
+A page that returns without packs raises no alarm. Losses that an earlier release accepted are not listed: see [1241](1241-a-loss-that-an-earlier-release-accepted.md).

@@ -1,6 +1,6 @@
 # A late dump's manifest has the next run's configuration
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fix of 890.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The text is read from the first page of the dump's volume, which lies in the next run.
 
-**Fix.** Not tried yet.
+**Fix.** The text is read from a page of the volume's own run. If none can be found, the manifest has null.
 
-**Test.** `test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration` in `test_open_reader_bugs.py` is expected to fail.
+**Test.** `test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration`.
+
+**Cost.** One more search of the log for such a dump.

@@ -6,6 +6,11 @@ Status: open
 
 **Cause.** Only a committed page orders a deletion, and only of a run that the log has. A run that a salvage gave up is in no volume.
 
-**Fix.** Not tried. The packs may be the last trace of records that an operator gave up, so their deletion should be a part of that word. Calling the skipped runs released would be one line. But a lost disk may turn up after the salvage, with the pages that name these packs, and `salvage` does not say that it deletes samples.
+**Fixed: runs that a salvage skipped.** `pluck release --run R --accept-losses` deletes their packs, as an accepted loss does: only files that the last look has seen, and only of this history or one that it gave up.
+It is not automatic, since a lost disk may turn up with the pages that name them, and `salvage` promises to delete nothing.
 
-**Test.** `TwoDisksAndAnArchive.ThePacksOfARunThatASalvageGaveUpAreFreed` is expected to fail. `DeletionChecker::pack_files` leaves those runs out. Delete that with the fix.
+**Cost.** One command for each such run. Nothing but the files' names tells which they are.
+
+**Still open: a run whose start was never committed.** After a cold start its number is used again under another identity, so no order means its packs. Nothing was tried: by their names they cannot be told from those of another history.
+
+**Test.** `test_the_samples_of_a_run_that_a_salvage_skipped_go_by_an_operators_word`. `FreedLog.ThePacksOfARunWhoseStartWasNeverCommittedAreFreed` is expected to fail. `DeletionChecker::pack_files` still leaves both kinds out.

@@ -21,4 +21,4 @@ Repeating `pluck archive --accept-losses` puts what was lost into a supplement, 
 **Test.** `test_a_pack_that_returns_after_its_loss_was_accepted_is_kept`, and `AnAcceptedLossFreesNothingOfItsVolumeByNumber`.
 
 **Cost.** Three bytes in each page. A node that restarts before it has deleted such a run keeps the rest, with that alarm, until the command is repeated.
-Log pages that return are still deleted: see [1043](1043-a-page-that-returns-after-its-loss-was-accepted.md).
+Log pages that return were still deleted: see [1043](1043-a-page-that-returns-after-its-loss-was-accepted.md).

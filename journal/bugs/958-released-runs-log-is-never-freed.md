@@ -6,8 +6,19 @@ Status: open
 
 **How it showed.** On storage nodes of 8 MB, runs of small triggers were exported and released in turn. The ninth was refused altogether, since the log filled the disks. And the log of archived runs stayed behind one run that was not archived.
 
-**Likely cause.** A release deletes only packs, and a page is freed only with all pages before it.
+**Cause.** A release deletes only packs, and a page was freed only with all pages before it.
 
-**Fix.** Not tried yet.
+**Fixed: the log behind a run that stays.** The leader frees the pages of runs that are archived whole and have a successor, wherever they lie. It keeps what the catalog shows a staying run to need, and the last page of each catalog entry that leads there.
+A reader of a stored run could now lose the head that it began with, so it goes on from the latest one.
 
-**Test.** `test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log` and `test_an_archived_runs_log_is_freed_behind_a_run_that_stays` in `test_room_can_be_won_back.py` are expected to fail.
+| Option not taken | Why |
+|---|---|
+| Free those last pages too, and search by number as for a hole | Every read of the staying run would need all storage nodes to answer. |
+| Free only whole entries of the head's catalog, with no reads | A run of ten pages could keep thousands. |
+| Free volume by volume | The list of runs needs pages of a run until its last volume sums it up. |
+
+**Cost.** Up to 256 ranges in each page, a few for each run that stays. Behind such a run, the latest run's log waits for the next start. A file of pages is written again only once half of it is freed: a first test with three archived runs among seven waited in vain, and passed once those had most of the pages.
+
+**Still open: `release` frees no log.** Nothing was built. Exports do not have the pages, which retries, `list` and `livetime` of a released run read, so deleting them would free what no copy holds. Archiving the released run frees them.
+
+**Test.** `test_a_run_that_stays_pins_nothing_else.py`, `FreedLog.ARunThatStaysKeepsOnlyItsOwnPages` and `NeededPagesTest`. `test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log` is expected to fail.

@@ -28,7 +28,9 @@ TEST_P(FreedLog, ARetryGetsItsRecordFromTheArchiveOrElseUnknown) {
   trial.cluster.archive->is_hidden_from_leaders = true;
   trial.answers.allow_holes();
   lose_trigger_nodes_and_etcd();
-  EXPECT_TRUE(answered(trial.submit(first.decision)).is_unknown);
+  const Attempt& retry = answered(trial.submit(first.decision));
+  EXPECT_TRUE(retry.is_unknown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(retry.is_unknown) << "bug 1244: no archiver is asked", "bug 1244");
   EXPECT_THAT(gaps_of(trial.submit(decision())), testing::IsEmpty());
 }
 
