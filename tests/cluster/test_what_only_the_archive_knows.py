@@ -3,7 +3,6 @@
 import subprocess
 import threading
 
-from checker.detector import SECOND
 from harness import blobs
 from harness.archives import archive, finished_volumes, folders
 from harness.client import decision
@@ -18,22 +17,23 @@ from test_only_verified_data_is_freed import with_storage_down
 
 
 def test_a_reader_whose_run_was_freed_under_it_waits_for_a_leaders_word(running):
-    cluster, count = running(**SMALL), 1200
-    # More of the log than a reader fetches ahead, and more lines than a pipe holds.
-    activity = {"hits": [{"link": n % 2, "t": SECOND + n * 977, "charge": 900 + n} for n in range(1000)]}
-    for first in range(0, count, 100):
-        lines = [
-            decision(f"{n:0200}", SECOND, 0, 20_000, activity=activity) for n in range(first, first + 100)
-        ]
-        cluster.client(lines, origin=None).transcript()
+    cluster = running(**SMALL)
+
+    def has_more_than_a_reader_fetches_ahead():
+        cluster.pluck("pulse", "--hz", 3000, "--count", 10_000, expect=None)
+        return cluster.status()["saved"] >= 30_000
+
+    eventually(has_more_than_a_reader_fetches_ahead, "a long log")
     cluster.stop_run()
     saved = cluster.objects("runs")[0]["saved"]
     reader = cluster.spawn("list", "--run", 1, "--json", stdout=subprocess.PIPE)
-    reader.stdout.readline()
+    assert reader.stdout.readline()
     archive(cluster, pair := folders(cluster))
     await_freed(cluster, pair[0], 1)
-    threading.Timer(4, cluster.pause(*cluster.names("trigger"))).start()
-    assert 1 + len(reader.stdout.readlines()) == saved and reader.wait(PATIENCE_S) == 0
+    (thaw := threading.Timer(4, cluster.pause(*cluster.names("trigger")))).start()
+    rest = reader.stdout.readlines()
+    thaw.join()
+    assert 1 + len(rest) == saved and reader.wait(PATIENCE_S) == 0
 
 
 @open_bug(1241, "packs that return are deleted if an earlier release accepted their loss")
