@@ -16,6 +16,14 @@ def await_mostly_freed(cluster, folder, run):
     eventually(lambda: len(numbers & set(blobs.pages(cluster))) < len(numbers) / 2, f"run {run}'s log to go")
 
 
+def start_next_in_new_files(cluster):
+    """A file of pages is written again only once half of them are freed."""
+    cluster.stop_run()
+    cluster.down()
+    cluster.up()
+    cluster.start_run()
+
+
 def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(running):
     cluster = running(**SMALL)
     lines = {}
@@ -23,10 +31,8 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
         save(cluster, f"early{run}-", 1)
         lines[run] = decision(f"retried{run}", modules="all")
         assert retried(cluster, lines[run]) == ("saved", run, 2)
-        # A file of pages is written again only once half of them are freed.
         save(cluster, f"late{run}-", 25 if run in (2, 3, 5) else 0)
-        cluster.stop_run()
-        cluster.start_run()
+        start_next_in_new_files(cluster)
     pair = folders(cluster)
 
     def everything():
@@ -55,15 +61,15 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
 def test_a_reader_of_a_run_that_stays_outlasts_the_head_that_it_began_with(running):
     cluster = running(**SMALL)
     save(cluster, "stays", 3)
-    cluster.stop_run()
-    cluster.start_run()
+    start_next_in_new_files(cluster)
     save(cluster, "early", 10)
     records = cluster.objects(*(get := ("get", "--run", 1, "1-3")))
     own = folders(cluster, *"cd")
     reader = held_before_rename(cluster, 3, own)  # It has yet to read the log for the index.
-    save(cluster, "late", 10)
+    save(cluster, "late", 20)
     cluster.stop_run()
     cluster.start_run()
+    cluster.stop_run()
     archive(cluster, pair := folders(cluster), run=2)
     await_mostly_freed(cluster, pair[0], 2)
     reader.send_signal(signal.SIGCONT)

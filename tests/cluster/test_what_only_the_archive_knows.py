@@ -3,7 +3,6 @@
 import subprocess
 import threading
 
-from harness import blobs
 from harness.archives import archive, finished_volumes, folders
 from harness.client import decision
 from harness.freeing import wait_until_freed
