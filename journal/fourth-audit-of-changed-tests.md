@@ -37,3 +37,4 @@ These changes came later. Only their author has checked them.
 - The echo test of `SocketWorld` leaves out the new kind `NoSeat`, which the world handles itself.
 - `test_up_succeeds_without_the_disk_of_a_retired_node` failed once on a very busy machine, and 137 repeats of it or of its first half passed. It took any alarm for the one about the mount, and now waits for that one. That this was the cause is only inferred.
 - The old forms of the tests of 932, 1105 and 1106 are back.
+- `Colleagues` now stops timing an answer once its own round is overdue, since a scenario with three slow machines moved the lead. The mutation of that fault now takes this out. No test catches the loss of the older guard, `is_timed`.
