@@ -9,6 +9,8 @@ constexpr Duration sweep_interval = 250ms;
 constexpr Duration pause_within_sweep = 5ms;
 /// They share their syncs with the pages that commits wait for.
 constexpr size_t pages_moved_at_once = 4;
+/// A process may be short-lived, and has by then to give back the inodes that it took.
+constexpr size_t pages_merged_at_once = 64;
 constexpr uint64_t always_moved_bytes = 128U << 10;
 /// So a start writes at most about this much again.
 constexpr uint64_t most_merged_bytes = 16U << 20;
@@ -39,18 +41,23 @@ Instant PageSweeper::step(bool is_short_of_inodes, absl::FunctionRef<bool(uint64
   if (whole_from(orders) == PageNumber{} && !is_short_of_inodes) {
     return never;
   }
+  first_sweep_ = std::min(first_sweep_, world_.now());
   if (is_done && moving_ == 0) {
     if (to_move_.empty()) {
       forget_empty_segments();
       choose_pages_to_move(has_room);
     }
-    for (size_t begun = 0; begun < pages_moved_at_once && !to_move_.empty(); ++begun) {
+    const size_t at_once = is_short_of_inodes ? pages_merged_at_once : pages_moved_at_once;
+    for (size_t begun = 0; begun < at_once && !to_move_.empty(); ++begun) {
       const BlobId page = to_move_.front();
       to_move_.pop_front();
       move(page);
     }
   }
-  next_sweep_ = world_.now() + (is_done && to_move_.empty() ? sweep_interval : pause_within_sweep);
+  // The segments of the last process get their footers, and so can be merged, just after the first sweep.
+  const bool is_merging = is_short_of_inodes && (moving_ > 0 || world_.now() < first_sweep_ + sweep_interval);
+  next_sweep_ =
+      world_.now() + (is_done && to_move_.empty() && !is_merging ? sweep_interval : pause_within_sweep);
   return next_sweep_;
 }
 
@@ -68,16 +75,20 @@ void PageSweeper::forget_empty_segments() {
 }
 
 void PageSweeper::choose_pages_to_move(absl::FunctionRef<bool(uint64_t)> has_room) {
-  const auto sparse = std::ranges::find_if(inventory_.segments(), [&](const auto& entry) {
-    const Segment& segment = entry.second;
-    if (!is_swept(segment) || writer_.is_open(entry.first)) {
-      return false;
+  uint64_t chosen_bytes = 0;
+  for (const auto& [id, segment] : inventory_.segments()) {
+    if (!is_swept(segment) || writer_.is_open(id)) {
+      continue;
     }
     const uint64_t kept = segment.size * segment.copies / (segment.copies + segment.freed_pages);
-    return (is_merged(segment) || kept <= std::max(segment.size / 2, always_moved_bytes)) && has_room(kept);
-  });
-  if (sparse != inventory_.segments().end()) {
-    inventory_.for_each_in(sparse->first, [this](const BlobId& page) { to_move_.push_back(page); });
+    if ((is_merged(segment) || kept <= std::max(segment.size / 2, always_moved_bytes)) &&
+        has_room(chosen_bytes + kept)) {
+      inventory_.for_each_in(id, [this](const BlobId& page) { to_move_.push_back(page); });
+      chosen_bytes += kept;
+      if (!is_short_of_inodes_ || chosen_bytes >= most_merged_bytes) {
+        return;
+      }
+    }
   }
 }
 

@@ -42,6 +42,7 @@ class PageSweeper {
   SegmentWriter& writer_;
   std::function<void()> on_emptied_;
   bool is_short_of_inodes_ = false;
+  Instant first_sweep_ = never;
   Instant next_sweep_{};
   std::deque<BlobId> to_move_;
   size_t moving_ = 0;

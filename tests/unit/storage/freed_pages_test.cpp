@@ -44,6 +44,21 @@ TEST_P(FreedPagesTest, RestartsUseUpNoInodesAndLoseNoPage) {
   EXPECT_EQ(total("damaged_blobs_total"), 0);
 }
 
+TEST_P(FreedPagesTest, ProcessesThatLiveOnlyBrieflyUseUpNoInodes) {
+  for (SimDisk& disk : disks) {
+    disk.conditions.inodes = 24;
+  }
+  for (int round = 0; round < 60; ++round) {
+    write_pages(2);
+    ASSERT_TRUE(all_acknowledged()) << round;
+    loop.run_for(100ms);
+    for (uint32_t node = 0; node < size(); ++node) {
+      restart(node, &SimDisk::lose_power);
+    }
+    ASSERT_TRUE(all_on_two_disks()) << round;
+  }
+}
+
 TEST_P(FreedPagesTest, ThroughCrashesAndOldDisksTheFreedPagesGoAndAllOthersStay) {
   uint64_t first = 1;
   for (int round = 0; round < 8; ++round) {
