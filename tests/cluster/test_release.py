@@ -256,11 +256,11 @@ def test_damaged_copies_are_refused(cluster):
 @pytest.mark.smoke
 def test_space_comes_back_also_on_a_node_that_was_down(running):
     cluster = running(detector=HEAVY)
-    results = play(cluster, 160)
-    while set(results) == {"saved"} and used(cluster) <= 60_000_000:  # However well they compress.
-        results += play(cluster, 20)
-    assert set(results) == {"saved"}
-    count = len(results)
+    count = 0
+    while count < 160 or used(cluster) <= 60_000_000:  # However well they compress.
+        # So few that even a build with a sanitizer has no backlog for which it would have to refuse them.
+        assert play(cluster, 10) == ["saved"] * 10
+        count += 10
     cluster.pluck("run", "roll")
     cluster.runs = [2]
     kept = cluster.submit(decision("kept", modules="all"))[0]
