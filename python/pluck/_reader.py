@@ -31,7 +31,7 @@ class Reader:
 
         With `follow`, also those to come, until the run stops. A dump then comes when it is saved.
         """
-        return self._read(run, _native.RecordQuery(query, None, None), False, follow)
+        return self._read(run, self._target.query(run, query, None, None), False, follow)
 
     def waveforms(
         self,
@@ -47,7 +47,7 @@ class Reader:
         It reads only these `links`, and the samples `between` one time and another, which is not included.
         Records that have none of those links, or none of that time, are left out.
         """
-        return self._read(run, _native.RecordQuery(query, links, between), True, follow)
+        return self._read(run, self._target.query(run, query, links, between), True, follow)
 
     def stretches(
         self,
@@ -60,7 +60,7 @@ class Reader:
         """One record's samples, `length` nanoseconds at a time. So a dump of any size can be gone through."""
         if length <= 0:
             raise BadInput("length must be above 0")
-        query = _native.RecordQuery(Query(triggers=[record.trigger]), links, between)
+        query = self._target.query(record.run, Query(triggers=[record.trigger]), links, between)
         return _unbatch(_native.RecordStream(self._target, record.run, query, True, False, length))
 
     def follow_records(
@@ -70,7 +70,7 @@ class Reader:
 
         It ends once no run is open and their dumps are saved. With `forever` it waits for the next run.
         """
-        return self._follow(start, _native.RecordQuery(query, None, None), False, forever)
+        return self._follow(start, self._target.query(None, query, None, None), False, forever)
 
     def follow_waveforms(
         self,
@@ -82,7 +82,7 @@ class Reader:
         between: tuple[Time, Time] | None = None,
     ) -> Iterator[Waveforms]:
         """As follow_records(), with samples as from waveforms()."""
-        return self._follow(start, _native.RecordQuery(query, links, between), True, forever)
+        return self._follow(start, self._target.query(None, query, links, between), True, forever)
 
     def export(
         self,
@@ -96,7 +96,7 @@ class Reader:
         follow: bool = False,
     ) -> dict[str, Any]:
         """As `pluck export --json`: writes HDF5 files, or resumes doing so."""
-        options, numbers = _native.RecordQuery(query, links, between).as_options()
+        options, numbers = self._target.query(run, query, links, between).as_options()
         options += [f"--run={run}", f"--layout={layout}", *self._options, *(["--follow"] if follow else [])]
         (summary,) = objects_from("export", os.path.abspath(folder), *options, given=numbers)
         return summary

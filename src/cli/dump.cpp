@@ -11,13 +11,14 @@ namespace {
 struct DumpOptions {
   Decision decision{.type = "dump", .selector = AllModules{}, .dump = true};
   std::optional<std::string> key;
-  std::optional<DetectorTime> at;
+  std::optional<GivenTime> at;
   bool ends_when_accepted = false;
 };
 
 Result<> dump(const Config& config, const DumpOptions& options) {
   Decision decision = options.decision;
-  decision.t = options.at.value_or(detector_now(config.links.clock_offset));
+  const Duration clock_offset = config.links.clock_offset;
+  decision.t = options.at ? options.at->with(clock_offset) : detector_now(clock_offset);
   // So the same command with the same --at is a retry, and any other is no conflict.
   decision.key = options.key.value_or(
       fmt::format("dump-{:08x}", static_cast<uint32_t>(checksum(encode(decision).view()))));
@@ -56,7 +57,7 @@ void describe(CommandLine& line) {
   add_seconds(command, "--after", options->decision.after,
               fmt::format("Seconds after it, up to {} s from now", max_dump_lead / 1s));
   add_time(command, "--at", "Its time, in nanoseconds or as 2027-01-08T10:34:50.25Z (default: now)",
-           [options](DetectorTime at) { options->at = at; });
+           [options](GivenTime at) { options->at = std::move(at); });
   add_selector(command, options->decision.selector);
   command.add_option("--key", options->key, "The decision's key (default: one that follows from the rest)");
   command.add_option("--type", options->decision.type, "Its type (default dump)");

@@ -91,7 +91,7 @@ void print_row(std::string_view label, std::string_view text) {
   fmt::print("{:<10}{}\n", label, text);
 }
 
-void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
+void print_decision(const TriggerTrace& trace, const Explanation& explanation, Duration clock_offset) {
   const Record& record = trace.record;
   const Decision& decision = record.accepted.decision;
   const std::string_view saved = record.complete() ? "saved and complete" : "saved, with samples missing";
@@ -102,7 +102,8 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
   print_row("Key",
             printable(decision.key) + (decision.type.empty() ? "" : ", of type " + printable(decision.type)));
   print_row("Window", fmt::format("{}from {} before to {} after {}", decision.dump ? "a dump, " : "",
-                                  in_words(decision.before), in_words(decision.after), in_utc(decision.t)));
+                                  in_words(decision.before), in_words(decision.after),
+                                  in_utc(decision.t, clock_offset)));
   const auto modules = as_ranges<ModuleId>(record.accepted.modules);
   print_row("Modules", fmt::format("{}. {}", list_ranges(modules), explanation.selection));
 }
@@ -216,7 +217,7 @@ Result<> explain_one(Client& client, const Config& config, const RunInfo& run, R
     print_json(*trace, explanation, run);
     return {};
   }
-  print_decision(*trace, explanation);
+  print_decision(*trace, explanation, config.links.clock_offset);
   print_hits(trace->record.accepted.decision);
   print_timings(*trace, explanation);
   print_losses(explanation.losses);

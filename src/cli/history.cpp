@@ -34,18 +34,20 @@ void print_row(std::string_view time, std::string_view length, std::string_view 
   print_bulk(fmt::format("{:<20}  {:>9}  {:<18}  {}\n", time, length, kind, text));
 }
 
-void print_readable(const LogbookEntry& entry) {
+void print_readable(const LogbookEntry& entry, Duration clock_offset) {
   std::string length = entry.cleared ? "" : "not over";
   if (const Duration lasted = entry.lasted().value_or(0ns); lasted > 0ns) {
     length = length_in_words(lasted);
   }
-  const std::string until = entry.cleared ? "until " + second_in_utc(*entry.cleared) : "so far";
-  print_row(second_in_utc(entry.raised), length, entry.kind,
+  const std::string until = entry.cleared ? "until " + second_in_utc(*entry.cleared, clock_offset) : "so far";
+  print_row(second_in_utc(entry.raised, clock_offset), length, entry.kind,
             entry.times > 1 ? fmt::format("{} times {}: {}", entry.times, until, entry.text) : entry.text);
 }
 
 Result<> show_history(const Config& config, const Options& options) {
-  const Result<DetectorTime> since = options.since ? parse_time(*options.since) : DetectorTime{};
+  const Duration clock_offset = config.links.clock_offset;
+  const Result<DetectorTime> since =
+      options.since ? parse_time(*options.since, clock_offset) : DetectorTime{};
   PLUCK_TRY(since);
   const Result<GatheredLogbook> book = gather_logbook(config);
   PLUCK_TRY(book);
@@ -54,7 +56,7 @@ Result<> show_history(const Config& config, const Options& options) {
   }
   for (const LogbookEntry& entry : book->entries) {
     if (!entry.cleared || *entry.cleared >= *since) {
-      options.json ? print_json(entry) : print_readable(entry);
+      options.json ? print_json(entry) : print_readable(entry, clock_offset);
     }
   }
   for (const NodeId node : book->silent) {

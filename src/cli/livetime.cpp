@@ -37,15 +37,15 @@ void print_table(const TypeLivetime& livetime, Duration run_length) {
   }
 }
 
-void print_intervals(std::span<const DeadInterval> intervals) {
+void print_intervals(std::span<const DeadInterval> intervals, Duration clock_offset) {
   fmt::print("\n{:<30}  {:>13}  {:<10}  {}\n", "dead from", "for s", "cause", "modules");
   for (const auto& [during, cause, modules] : intervals) {
-    fmt::print("{}  {:>13.6f}  {:<10}  {}\n", in_utc(during.begin), seconds(during.size()), cause,
-               list_ranges(modules));
+    fmt::print("{}  {:>13.6f}  {:<10}  {}\n", in_utc(during.begin, clock_offset), seconds(during.size()),
+               cause, list_ranges(modules));
   }
 }
 
-void print_readable(const Livetime& livetime) {
+void print_readable(const Livetime& livetime, Duration clock_offset) {
   fmt::print("Run {} {} {:.6f} s{}.\n", livetime.run, livetime.open ? "has lasted" : "lasted",
              seconds(livetime.span.size()), livetime.open ? " so far" : "");
   for (const TimeRange outage : livetime.unmeasured_outages) {
@@ -60,7 +60,7 @@ void print_readable(const Livetime& livetime) {
     fmt::print("\n{}\n", type.type.empty() ? others : "Type " + printable(type.type));
     print_table(type, livetime.span.size());
     if (type.intervals) {
-      print_intervals(*type.intervals);
+      print_intervals(*type.intervals, clock_offset);
     }
   }
   for (const auto& [link, length] : livetime.excluded_links) {
@@ -76,7 +76,7 @@ Result<> livetime(const Source& source, const RunOptions& options, LivetimeDetai
   if (options.json) {
     fmt::print("{}\n", livetime_json(watch->livetime(detail)));
   } else {
-    print_readable(watch->livetime(detail));
+    print_readable(watch->livetime(detail), options.clock_offset);
   }
   if (const Result<> whole = check_whole(watch->run(), watch->losses()); !whole) {
     return loss("{}. These figures lack the dead time and pauses that may have been logged there",

@@ -29,18 +29,40 @@ Result<RangeSet<uint64_t>> read_trigger_file(const std::string& file) {
       [&](const Error& error) { return bad_input("--triggers-from {}: {}", file, error.message).value(); });
 }
 
+GivenTime given_time(const std::string& name, const std::string& text) {
+  option_value(name, parse_time(text));
+  return {text};
+}
+
 }  // namespace
 
+DetectorTime GivenTime::with(Duration clock_offset) const {
+  return parse_time(text, clock_offset).value();
+}
+
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
-                      std::function<void(DetectorTime)> take) {
+                      std::function<void(GivenTime)> take) {
   const auto parse = [name, take = std::move(take)](const std::string& text) {
-    take(option_value(name, parse_time(text)));
+    take(given_time(name, text));
   };
   return command.add_option_function<std::string>(name, parse, purpose)->type_name("TIME");
 }
 
 Result<RecordQuery> ReadOptions::query() const {
   RecordQuery query = query_;
+  if (at_) {
+    const DetectorTime at = at_->with(clock_offset);
+    query.time = {at, std::min(at, DetectorTime::max() - 1ns) + 1ns};
+  } else if (from_ || to_) {
+    query.time = {from_ ? from_->with(clock_offset) : DetectorTime{},
+                  to_ ? to_->with(clock_offset) : DetectorTime::max()};
+  }
+  if (between_) {
+    query.excerpt.between = {between_->first.with(clock_offset), between_->second.with(clock_offset)};
+    if (query.excerpt.between.empty()) {
+      return bad_input("--between: the end must be after the beginning");
+    }
+  }
   if (query.time && query.time->end < query.time->begin) {
     return bad_input("--to is before --from");
   }
@@ -91,11 +113,7 @@ void ReadOptions::add_excerpt_to(CLI::App& command) {
       ->trigger_on_parse();
   using Texts = std::pair<std::string, std::string>;
   const auto take_stretch = [&](const Texts& times) {
-    query_.excerpt.between = {option_value("--between", parse_time(times.first)),
-                              option_value("--between", parse_time(times.second))};
-    if (query_.excerpt.between.empty()) {
-      throw CLI::ValidationError("--between", "the end must be after the beginning");
-    }
+    between_ = {given_time("--between", times.first), given_time("--between", times.second)};
   };
   command
       .add_option_function<Texts>("--between", take_stretch,
@@ -112,17 +130,13 @@ void ReadOptions::add_filters_to(CLI::App& command) {
           "Trigger numbers from a file, one a line, or from standard input with -")
       ->type_name("FILE");
   CLI::Option* from = add_time(command, "--from", "Only windows that end after this time",
-                               [&](DetectorTime given) { time().begin = given; });
+                               [&](GivenTime given) { from_ = std::move(given); });
   CLI::Option* to = add_time(command, "--to", "Only windows that begin before this time",
-                             [&](DetectorTime given) { time().end = given; });
-  const auto set_moment = [&](DetectorTime given) {
-    time() = {given, std::min(given, DetectorTime::max() - 1ns) + 1ns};
-    has_moment_ = true;
-  };
+                             [&](GivenTime given) { to_ = std::move(given); });
   add_time(command, "--at",
            "Only windows that hold this time, in nanoseconds or as 2027-01-08T10:34:50.25Z; without --run, "
            "in any run",
-           set_moment)
+           [&](GivenTime given) { at_ = std::move(given); })
       ->excludes(from, to);
   command.add_flag("--all-runs", all_runs_, "Search every run")->excludes("--run");
   command.add_flag("--incomplete", query_.incomplete, "Only records that were saved with gaps");

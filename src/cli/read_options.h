@@ -5,6 +5,13 @@
 
 namespace pluck {
 
+/// A time that parse_time() has passed. What a date means is known only once the clock offset is.
+struct GivenTime {
+  std::string text;
+
+  DetectorTime with(Duration clock_offset) const;
+};
+
 /// Adds the arguments that choose among records.
 class ReadOptions : public RunOptions {
  public:
@@ -16,11 +23,11 @@ class ReadOptions : public RunOptions {
   Result<RecordQuery> query() const;
   /// Whether records are chosen by anything but their numbers.
   bool has_filter() const {
-    return query_.time || !query_.modules.empty() || query_.type || query_.key || query_.incomplete ||
-           query_.dump.has_value() || !query_.excerpt.is_all();
+    return from_ || to_ || at_ || between_ || !query_.modules.empty() || query_.type || query_.key ||
+           query_.incomplete || query_.dump.has_value() || !query_.excerpt.is_all();
   }
   bool has_trigger_file() const { return trigger_file_.has_value(); }
-  bool spans_runs() const { return all_runs_ || (has_moment_ && !names_run); }
+  bool spans_runs() const { return all_runs_ || (at_ && !names_run); }
 
   /// Visits the one run, or each in which a search finds something. One that fails keeps no other from its
   /// turn.
@@ -28,14 +35,13 @@ class ReadOptions : public RunOptions {
                         const std::function<Result<>(const RunInfo&)>& visit) const;
 
  private:
-  TimeRange& time() {
-    return query_.time ? *query_.time : query_.time.emplace(TimeRange{{}, DetectorTime::max()});
-  }
-
-  RecordQuery query_;
+  RecordQuery query_;  ///< Without its times and numbers.
+  std::optional<GivenTime> from_;
+  std::optional<GivenTime> to_;
+  std::optional<GivenTime> at_;
+  std::optional<std::pair<GivenTime, GivenTime>> between_;
   std::vector<std::string> numbers_;
   std::optional<std::string> trigger_file_;
-  bool has_moment_ = false;
   bool all_runs_ = false;
 };
 
@@ -50,6 +56,6 @@ T option_value(const std::string& name, Result<T> parsed) {
 
 /// An option that takes what parse_time() does.
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
-                      std::function<void(DetectorTime)> take);
+                      std::function<void(GivenTime)> take);
 
 }  // namespace pluck

@@ -35,6 +35,9 @@ CLI::App& add_run_reading(CommandLine& line, const std::string& name, const std:
           PLUCK_TRY(latest);
           options->run = *latest;
         }
+        const Result<Duration> clock_offset = source.clock_offset(options->run);
+        PLUCK_TRY(clock_offset);
+        options->clock_offset = *clock_offset;
         return action(source);
       });
   options->add_to(command);

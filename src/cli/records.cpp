@@ -15,10 +15,10 @@ namespace {
 
 constexpr size_t max_named_ranges = 8;
 
-std::string describe_record(const Record& record) {
+std::string describe_record(const Record& record, Duration clock_offset) {
   const Decision& decision = record.accepted.decision;
   return fmt::format("{:>8}  {}  {:>12.3f} us  {:<10}  {}{}  {}modules {}\n", record.number(),
-                     in_utc(decision.t), seconds(record.window().size()) * 1e6,
+                     in_utc(decision.t, clock_offset), seconds(record.window().size()) * 1e6,
                      record.complete() ? "complete" : "incomplete", printable(decision.key),
                      decision.type.empty() ? "" : " (" + printable(decision.type) + ")",
                      record.is_dump() ? "dump of " : "",
@@ -63,7 +63,7 @@ struct ListOptions : ReadOptions {
 
   std::string describe(const Record& record) const {
     return (spans_runs() ? fmt::format("run {:<6}", run_of(record.accepted.trigger).value) : "") +
-           describe_record(record) + (with_decisions ? describe_decision(record) : "");
+           describe_record(record, clock_offset) + (with_decisions ? describe_decision(record) : "");
   }
 };
 

@@ -45,7 +45,7 @@ void print_row(const std::array<std::string, 8>& cells) {
   print_bulk(row + "\n");
 }
 
-void print_readable(const RunSummary& run, bool with_origin) {
+void print_readable(const RunSummary& run, bool with_origin, Duration clock_offset) {
   const auto count = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "?"; };
   std::vector<std::string> remarks;
   if (with_origin) {
@@ -60,13 +60,13 @@ void print_readable(const RunSummary& run, bool with_origin) {
   if (!run.comment.empty()) {
     remarks.push_back(fmt::format("{:?}", run.comment));
   }
-  print_row({fmt::to_string(run.run.value), run.started_at ? second_in_utc(*run.started_at) : "?",
-             run.started_at && run.stopped_at
-                 ? fmt::format("{:.3f}", seconds(*run.stopped_at - *run.started_at))
-             : run.lacks.empty() ? "-"
-                                 : "?",
-             std::string(run.phase ? name_of(*run.phase) : "?"), count(run.saved), count(run.incomplete),
-             std::string(name_of(run.samples)), fmt::to_string(fmt::join(remarks, ", "))});
+  print_row(
+      {fmt::to_string(run.run.value), run.started_at ? second_in_utc(*run.started_at, clock_offset) : "?",
+       run.started_at && run.stopped_at ? fmt::format("{:.3f}", seconds(*run.stopped_at - *run.started_at))
+       : run.lacks.empty()              ? "-"
+                                        : "?",
+       std::string(run.phase ? name_of(*run.phase) : "?"), count(run.saved), count(run.incomplete),
+       std::string(name_of(run.samples)), fmt::to_string(fmt::join(remarks, ", "))});
 }
 
 Result<> list_runs(const Source& source, bool json) {
@@ -74,13 +74,15 @@ Result<> list_runs(const Source& source, bool json) {
   PLUCK_TRY(reader);
   const Result<std::vector<RunSummary>> runs = (*reader)->runs();
   PLUCK_TRY(runs);
+  const Result<Duration> clock_offset = source.clock_offset();
+  PLUCK_TRY(clock_offset);
   const bool is_ambiguous = std::ranges::adjacent_find(*runs, {}, &RunSummary::run) != runs->end();
   if (!json) {
     print_row({"run", "started", "length s", "phase", "saved", "incomplete", "samples", ""});
   }
   std::vector<std::string> lacking;
   for (const RunSummary& run : *runs) {
-    json ? print_json(run) : print_readable(run, is_ambiguous);
+    json ? print_json(run) : print_readable(run, is_ambiguous, *clock_offset);
     if (!run.lacks.empty()) {
       lacking.push_back(fmt::format("run {} ({})", run.run, run.lacks));
     }

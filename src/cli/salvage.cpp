@@ -84,10 +84,11 @@ void list_given_up(const SalvagePlan& plan) {
   }
 }
 
-void describe_what_is_left(const LastPage& last) {
+void describe_what_is_left(const LastPage& last, Duration clock_offset) {
   const LogState& state = last.state;
-  fmt::print("The newest page that is left is page {}, written at {:%F %T} UTC.\n", last.number,
-             fmt::gmtime(static_cast<std::time_t>(nanoseconds(last.written_at) / 1'000'000'000)));
+  fmt::print(
+      "The newest page that is left is page {}, written at {:%F %T} UTC.\n", last.number,
+      fmt::gmtime(static_cast<std::time_t>(nanoseconds(last.written_at - clock_offset) / 1'000'000'000)));
   if (state.run != RunNumber{0}) {
     fmt::print("Run {} was {} then, with {} of its {} saved.\n", state.run, name_of(state.phase),
                state.counts.saved, counted(state.counts.accepted, "accepted trigger"));
@@ -114,7 +115,7 @@ void explain(const Config& config, const SalvagePlan& plan, SalvageChoice choice
   if (choice.kind == SalvageChoice::Kind::empty) {
     fmt::print("The cluster begins anew, with no records and no exclusions. The next run is run 1.\n");
   } else if (plan.last) {
-    describe_what_is_left(*plan.last);
+    describe_what_is_left(*plan.last, config.links.clock_offset);
   } else {
     fmt::print("No page is left, so every record is gone. To begin anew at run 1, give --empty.\n");
   }

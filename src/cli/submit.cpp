@@ -7,21 +7,28 @@ namespace {
 
 constexpr double max_timeout_seconds = 1e9;
 
-Result<> submit(const Config& config, const PlayOptions& options) {
+struct SubmitOptions : PlayOptions {
+  std::optional<GivenTime> given_origin;
+};
+
+Result<> submit(const Config& config, SubmitOptions options) {
+  if (options.given_origin) {
+    options.origin = options.given_origin->with(config.links.clock_offset);
+  }
   return watch_playing(options, [&](const PlayOptions& watched) { return play(config, watched); });
 }
 
 void describe(CommandLine& line) {
-  auto options = std::make_shared<PlayOptions>();
+  auto options = std::make_shared<SubmitOptions>();
   CLI::App& command = line.add("submit", "Play decisions at their times, and print events",
                                [options](const Config& config) { return submit(config, *options); });
   command.add_option("file", options->file, "One JSON decision a line, or - for standard input")->required();
   add_time(command, "--origin", "What the times count from (default: the start; 0 for detector times)",
-           [options](DetectorTime origin) {
-             if (origin < DetectorTime{}) {
+           [options](GivenTime origin) {
+             if (origin.with(0s) < DetectorTime{}) {
                throw CLI::ValidationError("--origin", "must not be negative");
              }
-             options->origin = origin;
+             options->given_origin = std::move(origin);
            });
   const auto set_timeout = [options](double length) {
     if (!(length > 0 && length <= max_timeout_seconds)) {

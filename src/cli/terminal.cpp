@@ -1,6 +1,5 @@
 #include "cli/terminal.h"
 
-#include <fmt/chrono.h>
 #include <unistd.h>
 
 #include <array>
@@ -20,15 +19,6 @@ void RunOptions::add_to(CLI::App& command) {
       ->required()
       ->type_name("R");
   command.add_flag("--json", json, "Print one JSON object a line");
-}
-
-std::string in_utc(DetectorTime time) {
-  const Duration since = time.time_since_epoch();
-  return fmt::format("{:%F %T}.{:09}Z", fmt::gmtime(since / 1s), (since % 1s).count());
-}
-
-std::string second_in_utc(DetectorTime time) {
-  return fmt::format("{:%F %T}Z", fmt::gmtime(time.time_since_epoch() / 1s));
 }
 
 void print_bulk(std::string_view text) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "cli/command_line.h"
+#include "records/dates.h"
 #include "verify/verify.h"
 
 namespace pluck {
@@ -12,15 +13,11 @@ namespace pluck {
 struct RunOptions {
   RunNumber run;
   bool json = false;
-  bool names_run = false;  ///< Whether --run was given.
+  bool names_run = false;   ///< Whether --run was given.
+  Duration clock_offset{};  ///< Of what is read, for the dates that are given and shown.
 
   void add_to(CLI::App& command);
 };
-
-/// Such as "2027-01-05 12:30:00.250000000Z".
-std::string in_utc(DetectorTime time);
-/// The same without the fraction.
-std::string second_in_utc(DetectorTime time);
 
 /// Writes to standard output in large blocks. Like fmt::print, it throws if that fails.
 void print_bulk(std::string_view text);

@@ -1,6 +1,5 @@
 #include "client/archive.h"
 
-#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
@@ -8,8 +7,10 @@
 #include "archive/folder_worker.h"
 #include "archive/path_facts.h"
 #include "client/archived_summary.h"
+#include "config/parse.h"
 #include "core/standard_streams.h"
 #include "recall/bad_blocks.h"
+#include "records/dates.h"
 
 namespace pluck {
 namespace {
@@ -19,14 +20,26 @@ namespace fs = std::filesystem;
 /// Later calls wait for as long as it takes, as for a tape, since they can be abandoned.
 constexpr Duration patience_at_opening = 30s;
 
+std::optional<Duration> clock_offset_of(const RunCandidate& candidate) {
+  for (const FoundVolume& volume : candidate.volumes) {
+    if (volume.manifest && volume.manifest->configuration) {
+      if (const Result<Duration> offset = clock_offset_in(*volume.manifest->configuration)) {
+        return *offset;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::string describe_all(const FolderSearch& search) {
   std::string text;
   for (const RunCandidate& candidate : candidates_among({&search, 1})) {
     const RunSummary summary = summarise(candidate, search);
     text += fmt::format("\n  {}", summary.origin);
     if (summary.started_at && summary.saved) {
-      text += fmt::format("  started {:%F %T}Z, {} saved",
-                          fmt::gmtime(summary.started_at->time_since_epoch() / 1s), *summary.saved);
+      text += fmt::format("  started {}, {} saved",
+                          second_in_utc(*summary.started_at, clock_offset_of(candidate).value_or(0s)),
+                          *summary.saved);
     }
   }
   return text;
@@ -170,6 +183,25 @@ Result<RunNumber> Archive::latest_run() {
   }
   return failure("the archive in {} has no run{}{}", address_.folder.native(),
                  address_.origin.empty() ? "" : " of the origin ", address_.origin);
+}
+
+Result<Duration> Archive::clock_offset(std::optional<RunNumber> run) {
+  const ReadingApart apart(address_.folder, Duration::max(), [this] { look(); });
+  const auto offset_of = [&](RunNumber number) {
+    const std::vector<RunCandidate> candidates = candidates_in(search_for(number, SearchDepth::newest));
+    return candidates.empty() ? std::nullopt : clock_offset_of(candidates.back());
+  };
+  if (const std::optional<Duration> own = run ? offset_of(*run) : std::nullopt) {
+    return *own;
+  }
+  const Result<std::vector<RunNumber>> numbers = run_numbers();
+  PLUCK_TRY(numbers);
+  for (const RunNumber number : *numbers | std::views::reverse) {
+    if (const std::optional<Duration> offset = offset_of(number)) {
+      return *offset;
+    }
+  }
+  return Duration{};
 }
 
 Result<RunInfo> Archive::find_run(RunNumber run) {

@@ -29,6 +29,8 @@ class Archive final : public Reader {
   Result<RunNumber> latest_run() override;
   Result<RunInfo> find_run(RunNumber run) override;
   Result<Head> head_for(const RunInfo& run) override;
+  /// The `clock_offset_s` with which that run was taken, or else the latest run whose volumes tell.
+  Result<Duration> clock_offset(std::optional<RunNumber> run = {});
 
   void work_until(const std::function<bool()>& done) override;
   void work_again() override;

@@ -23,6 +23,14 @@ class Source {
     return Archive::open(address_);
   }
 
+  /// How far detector time is ahead of dates, for a call about that run or about all.
+  Result<Duration> clock_offset(std::optional<RunNumber> run = {}) const {
+    if (config_ != nullptr) {
+      return config_->links.clock_offset;
+    }
+    return Archive::open(address_).and_then([&](const auto& archive) { return archive->clock_offset(run); });
+  }
+
  private:
   const Config* config_ = nullptr;
   ArchiveAddress address_;

@@ -115,6 +115,10 @@ void read_simulation(Section& section, Config& config) {
   }
 }
 
+Duration read_clock_offset(Section& links) {
+  return links.duration("clock_offset_s", {-24h, 24h}, 0s);
+}
+
 void read_links(Section& section, Config& config) {
   LinkSettings& links = config.links;
   links.source =
@@ -123,7 +127,7 @@ void read_links(Section& section, Config& config) {
   // A link that waits for a packet must not be taken for stalled.
   const Duration longest = std::min<Duration>(config.link_wait / 4, 1s);
   links.reorder = section.duration("reorder_s", {0s, longest}, std::min(links.reorder, longest));
-  links.clock_offset = section.duration("clock_offset_s", {-24h, 24h}, 0s);
+  links.clock_offset = read_clock_offset(section);
   if (links.source == LinkSettings::Source::udp && config.detector.channels > max_link_packet_channels) {
     section.refuse("source", fmt::format("a UDP packet has room for {} channels, and the links have {}",
                                          max_link_packet_channels, config.detector.channels));
@@ -238,6 +242,13 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   values["cluster.dir"] = config.dir;
   placement.describe(config, values);
   return ParsedConfig{std::move(config), std::move(values)};
+}
+
+Result<Duration> clock_offset_in(std::string_view text) {
+  PLUCK_TRY(check_nesting(text, {}));
+  Document document(text, {});
+  const Duration offset = read_clock_offset(document.root().section("links"));
+  return document.verdict().map([&] { return offset; });
 }
 
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,

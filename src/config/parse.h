@@ -25,6 +25,8 @@ Result<std::string> read_config_file(const std::filesystem::path& file);
 /// each machine has for itself.
 Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesystem::path& file,
                                   const std::optional<std::filesystem::path>& dir);
+/// For a file that was in force once, and whose other keys may mean nothing on this machine.
+Result<Duration> clock_offset_in(std::string_view text);
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
                             const std::optional<std::filesystem::path>& dir = std::nullopt);
 

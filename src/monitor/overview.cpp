@@ -185,6 +185,7 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
   return {{"recording", {{"state", name_of(recording.state)}, {"text", recording.text}}},
           {"refusals", refusals_json(status, config)},
           {"buffer_s", seconds(config.buffer)},
+          {"clock_offset_ns", config.links.clock_offset.count()},
           {"links_per_module", config.detector.links_per_module},
           {"run", run_json(log_state(status))},
           {"leader", leader_json(status, config)},

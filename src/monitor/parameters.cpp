@@ -8,12 +8,13 @@
 
 namespace pluck {
 
-Result<Parameters> Parameters::parse(std::string_view target) {
+Result<Parameters> Parameters::parse(std::string_view target, Duration clock_offset) {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) {
     return bad_input("the address is malformed");
   }
   Parameters parameters;
+  parameters.clock_offset_ = clock_offset;
   parameters.path_ = url->path();
   for (const boost::urls::param& parameter : url->params()) {
     parameters.values_[parameter.key] = parameter.value;
@@ -49,7 +50,7 @@ std::optional<DetectorTime> Parameters::time(const std::string& name) {
   if (!given) {
     return std::nullopt;
   }
-  if (const Result<DetectorTime> time = parse_time(*given)) {
+  if (const Result<DetectorTime> time = parse_time(*given, clock_offset_)) {
     return *time;
   }
   object(name, "nanoseconds since 1970, or a time such as 2027-01-05T12:30:00.25Z");

@@ -14,7 +14,7 @@ namespace pluck {
 /// check() then tells of the first that was malformed, so a handler reads them all and checks once.
 class Parameters {
  public:
-  static Result<Parameters> parse(std::string_view target);
+  static Result<Parameters> parse(std::string_view target, Duration clock_offset);
 
   const std::string& path() const { return path_; }
 
@@ -33,6 +33,7 @@ class Parameters {
 
   std::string path_;
   std::map<std::string, std::string> values_;
+  Duration clock_offset_{};
   Result<> verdict_;
 };
 

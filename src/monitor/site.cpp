@@ -55,7 +55,7 @@ Site::Site(const Config& config, const Monitor& monitor, std::string token)
     : config_(config), monitor_(monitor), token_(std::move(token)) {}
 
 Async<HttpResponse> Site::answer(HttpRequest request) {
-  Result<Parameters> parameters = Parameters::parse(request.target);
+  Result<Parameters> parameters = Parameters::parse(request.target, config_.links.clock_offset);
   if (!parameters) {
     co_return refusal(parameters.error());
   }

@@ -174,7 +174,20 @@ RangeSet<uint64_t> numbers_from(const py::handle& values) {
   return numbers;
 }
 
-void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& between) {
+/// From nanoseconds, a datetime with a zone, or what parse_time() takes.
+DetectorTime moment_from(const py::handle& value, const char* field, const ClockOffset& clock_offset) {
+  const bool is_text = py::isinstance<py::str>(value);
+  if (!is_text && !py::isinstance(value, py::module_::import("datetime").attr("datetime"))) {
+    return time_from(value, field);
+  }
+  const std::string text = is_text ? text_from(value, field) : text_from(value.attr("isoformat")(), field);
+  return or_raise(parse_time(text, clock_offset()).map_error([&](const Error& error) {
+    return bad_input("{}: {}", field, error.message).value();
+  }));
+}
+
+void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& between,
+                 const ClockOffset& clock_offset) {
   if (!links.is_none()) {
     for_each_in(links, "links", [&](py::handle value) {
       const LinkId link{std::min(integer_from<uint32_t>(value, "a link"), UINT32_MAX - 1)};
@@ -187,7 +200,7 @@ void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& 
   if (!between.is_none()) {
     std::vector<DetectorTime> times;
     for_each_in(between, "between",
-                [&](py::handle value) { times.push_back(moment_from(value, "between")); });
+                [&](py::handle value) { times.push_back(moment_from(value, "between", clock_offset)); });
     if (times.size() != 2 || times[1] <= times[0]) {
       throw Failure(bad_input("between must be a time and a later one").value());
     }
@@ -207,17 +220,8 @@ std::vector<Decision> decisions_from(const py::list& decisions) {
   return result;
 }
 
-DetectorTime moment_from(const py::handle& value, const char* field) {
-  const bool is_text = py::isinstance<py::str>(value);
-  if (!is_text && !py::isinstance(value, py::module_::import("datetime").attr("datetime"))) {
-    return time_from(value, field);
-  }
-  const std::string text = is_text ? text_from(value, field) : text_from(value.attr("isoformat")(), field);
-  return or_raise(parse_time(text).map_error(
-      [&](const Error& error) { return bad_input("{}: {}", field, error.message).value(); }));
-}
-
-RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between) {
+RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between,
+                       const ClockOffset& clock_offset) {
   RecordQuery result;
   const auto if_set = [&](const char* field, auto take) {
     if (const py::object value = query.attr(field); !value.is_none()) {
@@ -225,13 +229,13 @@ RecordQuery query_from(const py::handle& query, const py::handle& links, const p
     }
   };
   TimeRange time{{}, DetectorTime::max()};
-  if_set("begin", [&](py::handle value) { time.begin = moment_from(value, "begin"); });
-  if_set("end", [&](py::handle value) { time.end = moment_from(value, "end"); });
+  if_set("begin", [&](py::handle value) { time.begin = moment_from(value, "begin", clock_offset); });
+  if_set("end", [&](py::handle value) { time.end = moment_from(value, "end", clock_offset); });
   if (time.end < time.begin) {
     throw Failure(bad_input("end is before begin").value());
   }
   if_set("at", [&](py::handle value) {
-    time.begin = moment_from(value, "at");
+    time.begin = moment_from(value, "at", clock_offset);
     time.end = std::min(time.begin, DetectorTime::max() - 1ns) + 1ns;
   });
   if (time != TimeRange{{}, DetectorTime::max()}) {
@@ -248,7 +252,7 @@ RecordQuery query_from(const py::handle& query, const py::handle& links, const p
   if_set("type", [&](py::handle value) { result.type = text_from(value, "type"); });
   if_set("key", [&](py::handle value) { result.key = text_from(value, "key"); });
   if_set("dump", [&](py::handle value) { result.dump = bool_from(value, "dump"); });
-  add_excerpt(result, links, between);
+  add_excerpt(result, links, between, clock_offset);
   return result;
 }
 

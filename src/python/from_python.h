@@ -15,10 +15,11 @@ namespace py = pybind11;
 
 /// From a list of pluck.Decision.
 std::vector<Decision> decisions_from(const py::list& decisions);
+/// It is asked only for a date, since an archive must be read to tell.
+using ClockOffset = std::function<Duration()>;
 /// From a pluck.Query, and the arguments of an excerpt, which may be None.
-RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between);
-/// From nanoseconds, a datetime with a zone, or what parse_time() takes.
-DetectorTime moment_from(const py::handle& value, const char* field);
+RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between,
+                       const ClockOffset& clock_offset);
 RunNumber run_from(const py::handle& run);
 
 }  // namespace pluck

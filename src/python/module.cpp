@@ -62,10 +62,19 @@ std::vector<uint32_t> runs_for(const ReadTarget& target, const RecordQuery& quer
   return runs;
 }
 
+RecordQuery query_for(const ReadTarget& target, const py::handle& run, const py::handle& query,
+                      const py::handle& links, const py::handle& between) {
+  return query_from(query, links, between, [&] {
+    const std::optional<RunNumber> number = run.is_none() ? std::nullopt : std::optional(run_from(run));
+    return unlocked([&] { return target.clock_offset(number); });
+  });
+}
+
 void bind_read_targets(py::module_& module) {
-  py::class_<RecordQuery>(module, "RecordQuery").def(py::init(&query_from)).def("as_options", &as_options);
+  py::class_<RecordQuery>(module, "RecordQuery").def("as_options", &as_options);
   py::class_<ReadTarget, std::shared_ptr<ReadTarget>>(module, "ReadTarget")
       .def("livetime", &livetime_of)
+      .def("query", &query_for)
       .def("runs_for", &runs_for, py::call_guard<Unlocked>())
       .def("runs", [](const ReadTarget& target) {
         return to_python(unlocked([&] { return or_raise(interruptible_reader(target)->runs()); }));

@@ -53,6 +53,10 @@ std::unique_ptr<Kind> interruptible(std::unique_ptr<Kind> reader) {
 
 }  // namespace
 
+Duration ArchiveTarget::clock_offset(std::optional<RunNumber> run) const {
+  return or_raise(interruptible(or_raise(Archive::open(address)))->clock_offset(run));
+}
+
 Unlocked::Unlocked() {
   unlock();
 }

@@ -33,11 +33,14 @@ T or_raise(Result<T> result) {
 struct ReadTarget {
   virtual ~ReadTarget() = default;
   virtual Result<std::unique_ptr<Reader>> open() const = 0;
+  /// As Source::clock_offset(). It throws what Python's signal handlers raise.
+  virtual Duration clock_offset(std::optional<RunNumber> run) const = 0;
 };
 
 struct ArchiveTarget final : ReadTarget {
   explicit ArchiveTarget(ArchiveAddress where) : address(std::move(where)) {}
   Result<std::unique_ptr<Reader>> open() const override { return Archive::open(address); }
+  Duration clock_offset(std::optional<RunNumber> run) const override;
 
   ArchiveAddress address;
 };
@@ -46,6 +49,7 @@ struct ArchiveTarget final : ReadTarget {
 struct Target final : ReadTarget {
   Target(Config loaded, Duration wait) : config(std::move(loaded)), patience(wait) {}
   Result<std::unique_ptr<Reader>> open() const override { return Client::connect(config, patience); }
+  Duration clock_offset(std::optional<RunNumber> /*run*/) const override { return config.links.clock_offset; }
 
   Config config;
   Duration patience;

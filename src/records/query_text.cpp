@@ -50,7 +50,7 @@ RangeSet<uint64_t> set_of(std::vector<Range<uint64_t>> ranges) {
 
 }  // namespace
 
-Result<DetectorTime> parse_time(std::string_view text) {
+Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset) {
   if (int64_t count = 0; absl::SimpleAtoi(for_absl(text), &count)) {
     return detector_time(count);
   }
@@ -67,7 +67,8 @@ Result<DetectorTime> parse_time(std::string_view text) {
   if (*time < absl::UnixEpoch() || *time > absl::FromUnixNanos(INT64_MAX)) {
     return bad_input("{} is not between the years 1970 and 2262", in_quotes(text));
   }
-  return detector_time(absl::ToUnixNanos(*time));
+  return detector_time(
+      absl::ToUnixNanos(std::max(*time + absl::FromChrono(clock_offset), absl::UnixEpoch())));
 }
 
 Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most) {

@@ -8,8 +8,9 @@
 
 namespace pluck {
 
-/// Detector nanoseconds, or ISO 8601 with a zone, in which a space may stand for the T.
-Result<DetectorTime> parse_time(std::string_view text);
+/// Detector nanoseconds, or ISO 8601 with a zone, in which a space may stand for the T. Such a date is on the
+/// hosts' clocks, of which detector time is `clock_offset` ahead.
+Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset = {});
 
 /// A number, or an inclusive range such as "1-500".
 Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most = INT64_MAX);

@@ -53,13 +53,21 @@ export function offset(nanoseconds) {
   return nanoseconds === 0 ? '0' : scaled(nanoseconds, units, exact);
 }
 
+let clockOffset = 0n;
+
+/** @param {Overview} overview It tells how far detector time is ahead of dates. */
+export function followClockOffset(overview) {
+  clockOffset = BigInt(overview.clock_offset_ns);
+}
+
 /**
  * As in RFC 3339, to the nanosecond.
  * @param {DetectorTime} time
  */
 export function utc(time) {
-  const second = new Date(Number(BigInt(time) / 1000000n)).toISOString().slice(0, 19);
-  return `${second}.${time.padStart(9, '0').slice(-9)}Z`;
+  const since1970 = BigInt(time) - clockOffset;
+  const second = new Date(Number(since1970 / 1000000n)).toISOString().slice(0, 19);
+  return `${second}.${String(since1970).padStart(9, '0').slice(-9)}Z`;
 }
 
 /** @param {DetectorTime} time */

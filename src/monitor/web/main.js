@@ -4,6 +4,7 @@ import {showCharts} from './charts.js';
 import {rampGradient} from './colours.js';
 import {showRun} from './controls.js';
 import {find, part, setText} from './dom.js';
+import {followClockOffset} from './format.js';
 import {followHistory} from './history.js';
 import {showModules} from './modules.js';
 import {showDisks, showNodes} from './nodes.js';
@@ -13,8 +14,8 @@ import {showAlarms, showFigures} from './summary.js';
 
 const refreshMs = 1000;
 const views = [
-  showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks, followRun, followRuns,
-  followHistory
+  followClockOffset, showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks,
+  followRun, followRuns, followHistory
 ];
 
 /** @param {boolean} signedIn */

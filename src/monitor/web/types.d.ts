@@ -87,6 +87,7 @@ interface Overview {
   links_per_module: number;
   steady_ms: number;
   buffer_s: number;
+  clock_offset_ns: number;
   run: Run|null;
   leader: {name: string, backlog_bytes: number, dead_s: number}|null;
   is_leader_unheard: boolean;

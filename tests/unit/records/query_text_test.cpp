@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "output/text.h"
+#include "records/dates.h"
 
 namespace pluck {
 namespace {
@@ -18,6 +19,20 @@ TEST(QueryText, EachWayToWriteATimeGivesTheSameOne) {
   }
   EXPECT_EQ(nanoseconds(parse_time("2027-01-08T10:34:50.000000001Z").value()), 1'799'404'490'000'000'001);
   EXPECT_EQ(nanoseconds(parse_time("2027-01-08T10:34Z").value()), 1'799'404'440'000'000'000);
+}
+
+TEST(QueryText, TheClockOffsetMovesDatesAndNotNanoseconds) {
+  EXPECT_EQ(nanoseconds(parse_time("2027-01-08T10:34:50.25Z", 37s).value()), 1'799'404'527'250'000'000);
+  EXPECT_EQ(nanoseconds(parse_time("1799404490250000000", 37s).value()), 1'799'404'490'250'000'000);
+  EXPECT_EQ(parse_time("1970-01-01T00:00Z", -37s).value(), DetectorTime{});
+  EXPECT_EQ(parse_time("2262-04-11T23:47Z", 24h).value(), DetectorTime::max());
+}
+
+TEST(QueryText, ATimeIsGivenAsItIsShown) {
+  const DetectorTime time = detector_time(1'799'404'527'250'000'001);
+  EXPECT_EQ(in_utc(time, 37s), "2027-01-08 10:34:50.250000001Z");
+  EXPECT_EQ(second_in_utc(time, 37500ms), "2027-01-08 10:34:49Z");
+  EXPECT_EQ(parse_time(in_utc(time, -1500ms), -1500ms).value(), time);
 }
 
 TEST(QueryText, ATimeIsNeverGuessed) {
