@@ -1,6 +1,6 @@
 # A dump takes its own manifest for one of an earlier pass
 
-Status: open
+Status: fixed
 
 **Found by** the simulator, in seed 3000159 on 72a98597.
 
@@ -11,6 +11,8 @@ A share that is left out forgets what it was told to write. So a manifest that w
 
 The same rule failed the other way too. After a reboot with a slow clock, both passes are told to write the same times. If the process then restarted during its search, the first pass was not noticed, and a dump with both was called complete.
 
-**Written, and not merged** for want of a full run of the tests. The standing orders keep the random part of the names of each share's last 64 writers. A manifest is judged by its name and by those of its blobs. Two unit tests, one for each way, failed without that and passed with it.
+**Fix.** The standing orders keep the random part of the names of each share's last 64 writers. A manifest is judged by its name and by those of its blobs.
 
-**Test.** None is merged.
+**Cost.** A few bytes of shared memory for each writer. Nothing that is sent or on a disk changes.
+
+**Tests.** `Dump.IsCompleteThoughALeaderLeavesItOutAndOrdersItAgain` and `Dump.IsNotCompleteInATimeOfEarlierRingsThoughItsWriterRestarts`.

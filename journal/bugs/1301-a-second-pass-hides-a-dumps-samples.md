@@ -11,4 +11,4 @@ The record lists them as `link_gap`, and readers leave them out, though a pack o
 
 **Not tried,** for lack of time. The writer could put off its gaps until the search has ended, as it does with the times that the rings never had.
 
-**Test.** A unit test showed it, but waits with the fix of [1300](1300-a-dump-takes-its-own-manifest-for-an-earlier-pass.md).
+**Test.** `Dump.KeepsWhatTheFirstPassHadAndTheSecondMissed` is expected to fail.

@@ -126,7 +126,13 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
                                 std::clamp(order.ends_in, -longest_wait, longest_wait));
   }
   for (const auto& [name, share] : before) {
-    dropped_.push_back({name, share.synced(), {}, share.clock().schedule(), {}, share.written().stretches()});
+    dropped_.push_back({name,
+                        share.synced(),
+                        {},
+                        share.clock().schedule(),
+                        {},
+                        share.written().stretches(),
+                        share.writers()});
     has_changed_ = true;
   }
   secure();
@@ -155,7 +161,8 @@ void DumpHost::secure() {
                                  share.unwritten().stretches(),
                                  share.clock().schedule(),
                                  {},
-                                 share.written().stretches()});
+                                 share.written().stretches(),
+                                 share.writers()});
     }
     for (const auto& [link, samples] : share.claimed().sets()) {
       claims[link].add(samples);

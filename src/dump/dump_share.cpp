@@ -13,6 +13,8 @@ constexpr Duration slow_census = 400ms;
 /// Copies that have not advanced for this long may be on other nodes, or lost.
 constexpr Duration standstill = 1s;
 constexpr Duration trouble_after = 10s;
+/// Older ones pass for those of earlier rings, which can only make a record incomplete.
+constexpr size_t most_writers = 64;
 
 uint64_t count_of(const RangeSet<BlobId>& blobs) {
   uint64_t count = 0;
@@ -31,13 +33,22 @@ DumpShare::DumpShare(DumpTools tools, const StandingShare& known)
       clock_(tools, known.schedule),
       census_(tools.world, tools.stores, DumpSeries::of(name_.volume, name_.run_id), name_.readout),
       writer_(std::in_place, tools, census_, clock_, name_, ManifestChain{}, known.synced.value_or(0)),
+      writers_(known.writers),
       copied_at_(began_) {
+  note_writer();
   if (known.synced != 0U) {
     search_ = {SamplesByLink(known.unwritten), SamplesByLink(known.written), !known.synced};
   }
   // The standing orders may have had no room for the list.
   if (!search_ || !known.written.empty()) {
     synced_ = known.synced;
+  }
+}
+
+void DumpShare::note_writer() {
+  writers_.push_back(writer_->mark());
+  if (writers_.size() > most_writers) {
+    writers_.erase(writers_.begin());
   }
 }
 
@@ -179,7 +190,7 @@ void DumpShare::search() {
       read(id, [this](const Head& head) {
         if (search_ && writer_->join(head)) {
           search_->joined.insert(head.blob.id);
-          note_spent(head.manifest);
+          note_spent(head);
         }
       });
       return;
@@ -196,14 +207,21 @@ void DumpShare::search() {
   }
 }
 
-/// Earlier rings may have written while no leader heard of it.
-void DumpShare::note_spent(const DumpManifest& found) {
-  if (!terms_.has_rings || !search_->is_first) {
+/// Earlier rings may have written while no leader heard of it. Only the blobs' names tell whose they are,
+/// since both may have had the same times.
+void DumpShare::note_spent(const Head& found) {
+  const auto is_own = [this](Range<BlobId> blobs) {
+    return std::ranges::count(writers_, ShareWriter::mark_of(blobs.begin)) > 0;
+  };
+  const std::vector<Range<BlobId>>& named = found.manifest.blobs.ranges;
+  if (!terms_.has_rings || !search_->is_first || is_own(only(found.blob.id)) ||
+      std::ranges::all_of(named, is_own)) {
     return;
   }
+  // A twin, or a stand-in's manifest, may name blobs of both.
+  const SamplesByLink own = std::ranges::any_of(named, is_own) ? search_->written : SamplesByLink{};
   SampleSet times;
-  for (const LinkStretch& stretch :
-       (SamplesByLink(found.covered) - search_->written - search_->unwritten).stretches()) {
+  for (const LinkStretch& stretch : (SamplesByLink(found.manifest.covered) - own).stretches()) {
     times.add(stretch.range);
   }
   tools_.source.add_from_earlier_rings(times);
@@ -233,6 +251,7 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
            .on_end =
                [this, chain] {
                  writer_.emplace(tools_, census_, clock_, name_, std::move(*chain), writer_->next_count());
+                 note_writer();
                  follow_writer();
                }};
   for (const EarlierManifest& earlier : writer_->chain().head().value().manifest.earlier) {

@@ -39,6 +39,8 @@ class DumpShare {
   SamplesByLink written() const;
   /// How many manifests there are, if that is known. None of them has any of unwritten().
   std::optional<uint32_t> synced() const { return synced_; }
+  /// The marks of the latest writers on this memory.
+  const std::vector<uint64_t>& writers() const { return writers_; }
   const ShareClock& clock() const { return clock_; }
   /// Whether one of those has changed since the last call.
   bool take_change() { return std::exchange(has_changed_, false); }
@@ -62,6 +64,7 @@ class DumpShare {
     std::set<BlobId> joined;
   };
 
+  void note_writer();
   void review();
   void search();
   SamplesByLink to_write() const;
@@ -72,7 +75,7 @@ class DumpShare {
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
-  void note_spent(const DumpManifest& found);
+  void note_spent(const Head& found);
   std::optional<ShareContents> marked_contents() const;
   void walk();
   void read(const BlobId& id, const std::function<void(Head)>& done);
@@ -90,6 +93,7 @@ class DumpShare {
   ShareCensus census_;
   std::optional<Search> search_;
   std::optional<ShareWriter> writer_;  ///< There is always one.
+  std::vector<uint64_t> writers_;
   std::optional<BlobId> followed_head_;
   std::optional<Walk> walk_;
   bool is_reading_ = false;

@@ -27,10 +27,10 @@ class ShareWriter {
   uint32_t next_count() const { return manifests_; }
   /// Whether the head has all that is wanted and all that was stored.
   bool is_idle() const;
-  bool has_written(const BlobId& manifest) const {
-    return manifest.serial / DumpSeries::max_count ==
-           series_.manifest(readout_, drawn_, 0).serial / DumpSeries::max_count;
-  }
+  /// What the names of one writer's blobs have in common.
+  static uint64_t mark_of(const BlobId& blob) { return blob.serial / DumpSeries::max_count; }
+  uint64_t mark() const { return mark_of(series_.manifest(readout_, drawn_, 0)); }
+  bool has_written(const BlobId& manifest) const { return mark_of(manifest) == mark(); }
   FreshBlobs& blobs() { return blobs_; }
 
  private:

@@ -18,6 +18,7 @@ struct StandingShare {
 
   Since<5> version_5;
   std::vector<LinkStretch> written;  ///< What synced manifests have.
+  std::vector<uint64_t> writers;     ///< As in DumpShare.
 };
 
 struct StandingOrders {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "blob/dump_places.h"
 #include "dump/share_gaps.h"
@@ -349,6 +350,67 @@ TEST(Dump, IsNotCompleteInATimeThatCameTwice) {
   const std::vector<Gap> gaps = rig.check();
   EXPECT_EQ(gaps.size(), 4);
   EXPECT_THAT(gaps, Each(Field(&Gap::range, SampleRange{again, again + 1})));
+}
+
+/// A dump's link comes by its first seconds again after a reboot, while no storage node runs.
+void begin_second_pass(DumpRig& rig) {
+  rig.order(0s, 8s, {LinkId{0}, LinkId{1}});
+  rig.loop.run_for(4s);
+  rig.cut_power();
+  rig.first_link_lag = 5000;
+  rig.restore_power();
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.world(node).crash();
+  }
+}
+
+/// It is expected to fail.
+TEST(Dump, KeepsWhatTheFirstPassHadAndTheSecondMissed) {
+  DumpRig rig;
+  begin_second_pass(rig);
+  rig.loop.run_for(2s);
+  rig.silent = {0};
+  rig.loop.run_for(100ms);
+  rig.silent = {};
+  rig.loop.run_for(3s);
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.start(node);
+  }
+  ASSERT_TRUE(rig.gets_two_copies());
+  const bool has_only_marks =
+      std::ranges::all_of(rig.share->contents->gaps, [](const Gap& gap) { return gap.range.size() == 1; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_only_marks) << "bug 1301: a gap hides stored samples", "bug 1301");
+}
+
+TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsWriterRestarts) {
+  DumpRig rig;
+  begin_second_pass(rig);
+  rig.loop.run_for(3s);
+  rig.readout().crash();
+  rig.start_readout();
+  for (uint32_t node = 0; node < rig.size(); ++node) {
+    rig.loop.run_for(500ms);
+    rig.start(node);
+  }
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.share->contents->gaps, testing::ElementsAre(Field(&Gap::reason, GapReason::link_gap)));
+}
+
+/// A manifest is on its way to the disk at some of these moments.
+TEST(Dump, IsCompleteThoughALeaderLeavesItOutAndOrdersItAgain) {
+  for (Duration moment = 3s; moment < 4500ms; moment += 250ms) {
+    SCOPED_TRACE(seconds(moment));
+    DumpRig rig;
+    rig.cut_power();  // So that it is among the first orders, and is searched for.
+    rig.order(1s, 8s);
+    rig.restore_power();
+    rig.disks[0].conditions.delay = 200ms;
+    rig.loop.run_for(moment);
+    const SamplesByLink wanted = std::exchange(rig.wanted, {});
+    rig.loop.run_for(500ms);
+    rig.wanted = wanted;
+    expect_complete(rig);
+  }
 }
 
 TEST(Dump, GoesToAPartnerFromAHostWithoutStorage) {
