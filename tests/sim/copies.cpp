@@ -75,7 +75,7 @@ void Copies::on_transmit(NodeId from, NodeId to, const Message& message) {
 }
 
 void Copies::note_put(NodeId from, NodeId to, const PutBlob& put, const Bytes& bytes) {
-  const Blob& blob = blobs_.try_emplace(put.id, Blob{bytes, put.label}).first->second;
+  const Blob& blob = blobs_.try_emplace(put.id, Blob{bytes, put.label, blobs_.size()}).first->second;
   findings_.require(blob.bytes.text() == bytes.text(), "two copies", "{} sends other bytes for blob {:x}-{}",
                     cluster_.network.name(from), put.id.writer, put.id.serial);
   findings_.require(blob.label.volume == put.label.volume, "archive",
@@ -141,6 +141,13 @@ size_t Copies::hosts_with(const BlobRef& ref) const {
   return hosts.size();
 }
 
+/// By its name too, since a manifest has the same bytes as its twin.
+bool Copies::is_on_disk(StorageId node, BlobId id) const {
+  const SimDisk& disk = cluster_.disk(node);
+  const auto names_it = [&](const auto& file) { return blobs_in(file.first, file.second).contains(id); };
+  return is_synced_on(disk, blobs_.at(id).bytes) && std::ranges::any_of(disk.files, names_it);
+}
+
 bool Copies::has_untold_second_host(const BlobRef& ref) const {
   const auto found = blobs_.find(ref.id);
   if (found == blobs_.end()) {
@@ -154,7 +161,7 @@ bool Copies::has_untold_second_host(const BlobRef& ref) const {
     return false;
   }
   for (const Node& node : config_.nodes_of(Role::storage)) {
-    if (is_synced_on(cluster_.disk(StorageId{node.index}), found->second.bytes)) {
+    if (is_on_disk(StorageId{node.index}, ref.id)) {
       hosts.insert(node.host);
     }
   }
@@ -174,11 +181,7 @@ std::set<std::string_view> Copies::racks_with(const BlobRef& ref) const {
 std::set<std::string_view> Copies::racks_keeping(const BlobRef& ref) const {
   std::set<std::string_view> racks;
   for (const Node& node : config_.nodes_of(Role::storage)) {
-    const SimDisk& disk = cluster_.disk(StorageId{node.index});
-    const auto names_it = [&](const auto& file) {
-      return blobs_in(file.first, file.second).contains(ref.id);
-    };
-    if (is_synced_on(disk, blobs_.at(ref.id).bytes) && std::ranges::any_of(disk.files, names_it)) {
+    if (is_on_disk(StorageId{node.index}, ref.id)) {
       racks.insert(node.rack);
     }
   }

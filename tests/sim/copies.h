@@ -41,6 +41,7 @@ class Copies {
   /// The same, unless that copy was taken from it since.
   bool must_keep(StorageId node, BlobId id) const { return blobs_.at(id).keepers.contains(node); }
   size_t nodes_that_synced(const BlobRef& ref) const { return blobs_.at(ref.id).holders.size(); }
+  bool was_sent_before(BlobId a, BlobId b) const { return blobs_.at(a).turn < blobs_.at(b).turn; }
   const BlobLabel& label_of(BlobId id) const { return blobs_.at(id).label; }
   /// On how many hosts the blob is synced now, acknowledged or not.
   size_t hosts_with(const BlobRef& ref) const;
@@ -57,11 +58,13 @@ class Copies {
   struct Blob {
     Bytes bytes;
     BlobLabel label;
+    size_t turn = 0;  ///< How many blobs had been sent before it.
     std::set<StorageId> holders;
     std::set<StorageId> keepers;
     std::set<StorageId> refusers;
   };
 
+  bool is_on_disk(StorageId node, BlobId id) const;
   bool are_apart(StorageId a, StorageId b) const;
   void note_put(NodeId from, NodeId to, const PutBlob& put, const Bytes& bytes);
   void note_done(NodeId from, NodeId to, const PutDone& done);

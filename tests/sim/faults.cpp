@@ -2,8 +2,20 @@
 
 #include "format/dump_manifest.h"
 #include "format/readout_messages.h"
+#include "storage/segment_format.h"
 
 namespace pluck::sim {
+namespace {
+
+bool has_unstamped_segments(const SimDisk::Files& files) {
+  const auto is_segment = [](const auto& file) { return SegmentName::parse(file.first).has_value(); };
+  const auto is_stamp = [](const auto& file) {
+    return file.first.starts_with("stamp-") && !file.second.bytes.empty();
+  };
+  return std::ranges::any_of(files, is_segment) && std::ranges::none_of(files, is_stamp);
+}
+
+}  // namespace
 
 void Faults::end_after(Duration length, std::function<void()> undo) {
   undos_[++next_undo_] = std::move(undo);
@@ -336,6 +348,10 @@ bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> do
   } else {
     cluster_.disk(node).roll_back(loss == DiskLoss::wiped ? SimDisk::Files{} : snapshots_[node]);
     witnesses_.copies.note_taken_from(node);
+  }
+  // A running node cannot tell whose segments these are (S5). Its alarm asks the operator for a restart.
+  if (!downtime && loss == DiskLoss::rolled_back && has_unstamped_segments(snapshots_[node])) {
+    end_after(2s, [this, node] { crash(config_.nodes_of(Role::storage)[node.value], 1ms); });
   }
   return true;
 }

@@ -10,6 +10,8 @@ namespace {
 
 /// For connections to come back, and for the leader to hear that they have.
 constexpr Duration time_to_reconnect = 1500ms;
+/// For a new leader to dial the writers of dumps and to give them their orders.
+constexpr Duration time_to_order = 100ms;
 /// For the leader to measure a clock's lead and to tell its node.
 constexpr Duration time_to_tell_lead = 1s;
 /// Clocks that are closer than this may count as equal.
@@ -134,7 +136,7 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
     const Duration kept_from =
-        has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, saved_at);
+        has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, trigger);
     explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::overwritten && is_dump) {
@@ -224,14 +226,15 @@ RangeSet<Duration> GapChecker::unwritable(const Readout& readout, Duration claim
 }
 
 /// Claims go with a host's memory, also those on samples that are yet to be taken. Only a leader renews them.
-Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const {
+Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_by,
+                                      const LoggedTrigger& trigger) const {
   Duration renewed_by = claimed_by;
   for (const Range<Duration> loss : readout.memory_losses) {
-    if (claimed_by <= loss.begin && loss.begin < saved_at) {
-      Duration reached = reached_by(loss, saved_at);
+    if (claimed_by <= loss.begin && loss.begin < *trigger.saved_at) {
+      Duration reached = reached_by(loss, trigger);
       for (const Range<Duration> outage : readout.unreachable.ranges) {
         if (outage.contains(reached)) {
-          reached = reached_by({outage.begin, outage.end - time_to_reconnect}, saved_at);
+          reached = reached_by({outage.begin, outage.end - time_to_reconnect}, trigger);
         }
       }
       renewed_by = std::max(renewed_by, reached);
@@ -240,12 +243,19 @@ Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_b
   return renewed_by;
 }
 
-/// When a leader had surely reached the rings that were made after this loss, if that was before `latest`.
-Duration GapChecker::reached_by(Range<Duration> loss, Duration latest) const {
+/// When a leader had surely reached the rings that were made after this loss, if that was before the record.
+Duration GapChecker::reached_by(Range<Duration> loss, const LoggedTrigger& trigger) const {
   const auto led = std::ranges::find_if(ledger_.pages(), [&](const LoggedPage& page) {
     return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect;
   });
-  return led == ledger_.pages().end() ? latest : std::min(latest, led->committed_at);
+  if (led == ledger_.pages().end()) {
+    return *trigger.saved_at;
+  }
+  // Its Keep goes out before its first page, but its orders need not.
+  const LoggedPage& before = *std::prev(led);
+  const Duration ordered =
+      trigger.accepted.decision.dump && before.is_opening ? before.committed_at + time_to_order : 0s;
+  return std::min(*trigger.saved_at, std::max(led->committed_at, ordered));
 }
 
 /// Rings that are made again faster than any real host boots may take their first times for spent. One

@@ -58,8 +58,8 @@ class GapChecker {
   Range<Duration> surely_stored(const LoggedTrigger& dump, LinkId link) const;
   RangeSet<Duration> unwritable(const Readout& readout, Duration claimed_by, Duration saved_at) const;
   bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
-  Duration claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const;
-  Duration reached_by(Range<Duration> loss, Duration latest) const;
+  Duration claimed_again_by(const Readout& readout, Duration claimed_by, const LoggedTrigger& trigger) const;
+  Duration reached_by(Range<Duration> loss, const LoggedTrigger& trigger) const;
   bool marks_a_recorded_time(const Gap& gap, Duration taken, Duration saved_at) const;
   Duration lead_that_costs(const Readout& readout, Duration taken, const LoggedTrigger& trigger) const;
   bool knew_its_lead(const Readout& readout, Range<Duration> during) const;

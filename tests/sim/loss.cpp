@@ -4,6 +4,7 @@
 
 #include "log/reserve.h"
 #include "log/volumes.h"
+#include "sim/small_limits.h"
 #include "sim/workload.h"
 #include "storage/segment_format.h"
 
@@ -180,7 +181,11 @@ bool Loss::answers_retries() {
   for (const auto& [id, trigger] : trial_.ledger.triggers()) {
     retries.emplace_back(id, &trial_.submit(trigger.accepted.decision));
   }
-  if (!trial_.await("the retries", [this] { return trial_.senders.front().idle(); }, 60s)) {
+  // One search of the log takes them all, unless its limit is shrunk.
+  const size_t more_searches =
+      retries.size() / SmallLimits::value_of("decisions of a search").value_or(SIZE_MAX);
+  const Duration patience = 60s + static_cast<int64_t>(more_searches) * 150ms;
+  if (!trial_.await("the retries", [this] { return trial_.senders.front().idle(); }, patience)) {
     return false;
   }
   const auto is_damaged = [this](const auto& entry) {

@@ -25,12 +25,17 @@ size_t shrunk(const Limit& limit) {
 
 SmallLimits::SmallLimits(uint64_t seed) {
   limits_seed = seed;
-  drawn.clear();
   Limit::shrink = shrunk;
 }
 
 SmallLimits::~SmallLimits() {
   Limit::shrink = nullptr;
+  drawn.clear();
+}
+
+std::optional<size_t> SmallLimits::value_of(std::string_view name) {
+  const auto found = drawn.find(name);
+  return found == drawn.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace pluck::sim

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 namespace pluck::sim {
 
@@ -11,6 +13,9 @@ class SmallLimits {
   SmallLimits(const SmallLimits&) = delete;
   SmallLimits& operator=(const SmallLimits&) = delete;
   ~SmallLimits();
+
+  /// Nothing unless one lives, and the product has asked for that limit.
+  static std::optional<size_t> value_of(std::string_view name);
 };
 
 }  // namespace pluck::sim

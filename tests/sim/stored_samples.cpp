@@ -38,6 +38,26 @@ void StoredSamples::note_open(const OpenDump& dump) {
   }
 }
 
+/// What a link had missed stays a gap, also if its clock comes by again and a later pack has those times
+/// (R2).
+std::vector<Gap> StoredSamples::not_missed_before(BlobId pack, const Gap& gap, const Volume& volume) const {
+  SampleSet left{{gap.range}};
+  for (const auto& [id, bytes] : copies_.sent(volume.manifests)) {
+    for (const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();
+         const Gap& missed : manifest.gaps) {
+      if (missed.link == gap.link && missed.reason == GapReason::link_gap &&
+          copies_.was_sent_before(id, pack)) {
+        left.remove(missed.range);
+      }
+    }
+  }
+  std::vector<Gap> parts;
+  for (const SampleRange range : left.ranges) {
+    parts.push_back({gap.link, range, gap.reason});
+  }
+  return parts;
+}
+
 std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId volume,
                                              std::span<const StorageId> given_up) const {
   // One page may both accept a dump and save it.
@@ -49,8 +69,11 @@ std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId
     const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();
     for (const DumpPack& pack : manifest.packs) {
       const Bytes* stored = copies_.find(pack.pack.blob);
-      const auto gap =
-          std::ranges::find_if(gaps, [&](const Gap& each) { return has_some_of(pack, stored, each); });
+      const auto is_in_pack = [&](const Gap& each) { return has_some_of(pack, stored, each); };
+      const auto gap = std::ranges::find_if(gaps, [&](const Gap& each) {
+        return is_in_pack(each) &&
+               std::ranges::any_of(not_missed_before(pack.pack.blob.id, each, known), is_in_pack);
+      });
       if (gap != gaps.end() && copies_.is_kept(id, given_up) &&
           copies_.is_kept(pack.pack.blob.id, given_up)) {
         return *gap;

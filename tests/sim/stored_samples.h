@@ -25,6 +25,8 @@ class StoredSamples {
     std::map<BlobId, Bytes> earlier;
   };
 
+  std::vector<Gap> not_missed_before(BlobId pack, const Gap& gap, const Volume& volume) const;
+
   const Copies& copies_;
   std::map<VolumeId, Volume> volumes_;
 };
