@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dump/share_gaps.h"
+#include "dump/writer_overlaps.h"
 
 namespace pluck {
 namespace {
@@ -118,6 +119,16 @@ bool DumpShare::is_covered() const {
   return (terms_.wanted - writer_->chain().covered()).empty();
 }
 
+/// A manifest that is yet to be found may have what the chain lacks, or what it lists as a gap.
+bool DumpShare::awaits_search() const {
+  return search_ &&
+         (!is_covered() || (terms_.has_rings && !synced_ && contents_ && !contents_->gaps.empty()));
+}
+
+std::vector<LinkStretch> DumpShare::windows() const {
+  return terms_.windows.empty() ? terms_.wanted.stretches() : terms_.windows;
+}
+
 /// For a new writer, a new head, new terms, or the end of the search.
 void DumpShare::follow_writer() {
   const ManifestChain& chain = writer_->chain();
@@ -188,9 +199,8 @@ void DumpShare::search() {
     if (!writer_->has_written(id) && !search_->joined.contains(id) &&
         !writer_->chain().blobs().contains(id)) {
       read(id, [this](const Head& head) {
-        if (search_ && writer_->join(head)) {
-          search_->joined.insert(head.blob.id);
-          note_spent(head);
+        if (search_) {
+          join(head);
         }
       });
       return;
@@ -198,7 +208,8 @@ void DumpShare::search() {
   }
   const bool has_found_all = synced_ && (search_->written - writer_->chain().covered()).empty();
   if (!has_found_all && census_.first_unaccounted()) {
-    if (!(terms_.wanted - unwritten_ - writer_->chain().covered()).empty()) {
+    if (!(terms_.wanted - unwritten_ - writer_->chain().covered()).empty() ||
+        (contents_ && awaits_search())) {
       census_.widen();
     }
   } else if (!writer_->chain().awaits_joining()) {
@@ -207,21 +218,39 @@ void DumpShare::search() {
   }
 }
 
-/// Earlier rings may have written while no leader heard of it. Only the blobs' names tell whose they are,
-/// since both may have had the same times.
-void DumpShare::note_spent(const Head& found) {
-  const auto is_own = [this](Range<BlobId> blobs) {
-    return std::ranges::count(writers_, ShareWriter::mark_of(blobs.begin)) > 0;
-  };
-  const std::vector<Range<BlobId>>& named = found.manifest.blobs.ranges;
-  if (!terms_.has_rings || !search_->is_first || is_own(only(found.blob.id)) ||
-      std::ranges::all_of(named, is_own)) {
+bool DumpShare::is_own(Range<BlobId> blobs) const {
+  return std::ranges::count(writers_, ShareWriter::mark_of(blobs.begin)) > 0;
+}
+
+/// Only the blobs' names tell, since these rings may have had the same times.
+bool DumpShare::is_of_earlier_rings(const Head& found) const {
+  return terms_.has_rings && search_->is_first && !is_own(only(found.blob.id)) &&
+         !std::ranges::all_of(found.manifest.blobs.ranges, std::bind_front(&DumpShare::is_own, this));
+}
+
+void DumpShare::join(const Head& found) {
+  const bool is_earlier = is_of_earlier_rings(found);
+  const bool is_another_pass =
+      is_earlier && !(SamplesByLink(found.manifest.covered) - search_->of_earlier_rings).empty();
+  if (!writer_->join(found, is_another_pass)) {
     return;
   }
+  search_->joined.insert(found.blob.id);
+  if (is_earlier) {
+    note_spent(found.manifest);
+    for (const LinkStretch& stretch : found.manifest.covered) {
+      search_->of_earlier_rings.add(stretch);
+    }
+  }
+}
+
+/// Earlier rings may have written while no leader heard of it.
+void DumpShare::note_spent(const DumpManifest& found) {
   // A twin, or a stand-in's manifest, may name blobs of both.
-  const SamplesByLink own = std::ranges::any_of(named, is_own) ? search_->written : SamplesByLink{};
+  const bool has_own = std::ranges::any_of(found.blobs.ranges, std::bind_front(&DumpShare::is_own, this));
+  const SamplesByLink own = has_own ? search_->written : SamplesByLink{};
   SampleSet times;
-  for (const LinkStretch& stretch : (SamplesByLink(found.manifest.covered) - own).stretches()) {
+  for (const LinkStretch& stretch : (SamplesByLink(found.covered) - own).stretches()) {
     times.add(stretch.range);
   }
   tools_.source.add_from_earlier_rings(times);
@@ -263,7 +292,13 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
 
 void DumpShare::list_contents() {
   const auto contents = std::make_shared<ShareContents>();
-  const auto on_end = [this, contents] {
+  const std::optional<Head>& head = writer_->chain().head();
+  const auto overlaps = std::make_shared<WriterOverlaps>(head ? WriterOverlaps(*head) : WriterOverlaps());
+  const auto on_end = [this, contents, overlaps] {
+    // If the list is cut, readers take the manifests' own.
+    if (!contents->has_more_gaps) {
+      unlist_stored(*contents, overlaps->stored(), windows());
+    }
     // No manifest lists these, so they may not be left out.
     const SamplesByLink unreached = terms_.wanted - writer_->chain().covered();
     for (const auto& [link, set] : unreached.sets()) {
@@ -275,17 +310,20 @@ void DumpShare::list_contents() {
     contents_ = std::move(*contents);
   };
   walk_ = {.visit =
-               [this, contents](const BlobRef& /*blob*/, const DumpManifest& each) {
+               [this, contents, overlaps](const BlobRef& blob, const DumpManifest& each) {
                  add_gaps(*contents, each.gaps, terms_.wanted);
                  shorten_gaps(*contents, terms_.most_gaps, terms_.windows);
+                 if (!contents->has_more_gaps) {
+                   overlaps->visit(blob.id, each);
+                 }
                },
            .on_end = on_end};
-  if (const std::optional<Head>& head = writer_->chain().head()) {
+  if (head) {
     contents->manifests = {head->manifest.as_head(head->blob),
                            head->manifest.as_head(writer_->chain().twin().value())};
     contents->stored_bytes = head->manifest.stored_bytes;
     for (const EarlierManifest& earlier : head->manifest.earlier) {
-      if (earlier.has_gaps) {
+      if (earlier.has_gaps || overlaps->is_contested(earlier.blob.id, earlier.range)) {
         walk_->left.push_back(earlier.blob);
       }
     }
@@ -332,7 +370,7 @@ std::optional<ShareContents> DumpShare::marked_contents() const {
     }
   }
   ShareContents contents = *contents_;
-  mark_windows(contents, twice, terms_.windows.empty() ? terms_.wanted.stretches() : terms_.windows);
+  mark_windows(contents, twice, windows());
   return contents;
 }
 
@@ -347,7 +385,7 @@ ShareReport DumpShare::report() const {
                                     : report.written_bytes / count_of(blobs) * (count_of(blobs) - single);
   if (!writer_->is_idle()) {
     report.trouble = tools_.stores.is_stuck() ? "no storage node takes it" : "";
-  } else if (search_ && !is_covered()) {
+  } else if (awaits_search()) {
     if (const std::optional<StorageId> node = census_.first_unaccounted();
         node && now - began_ > standstill) {
       report.trouble = fmt::format("storage-{} may have some of it, and does not answer", *node);

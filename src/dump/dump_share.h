@@ -62,20 +62,26 @@ class DumpShare {
     bool is_first = false;  ///< None has ended on this memory, so there may be manifests from earlier rings.
     std::map<LinkId, SampleIndex> oldest;  ///< In each buffer, when the terms last changed.
     std::set<BlobId> joined;
+    SamplesByLink of_earlier_rings;  ///< What their heads cover, of those that are joined.
   };
 
   void note_writer();
   void review();
   void search();
+  bool is_own(Range<BlobId> blobs) const;
+  bool is_of_earlier_rings(const Head& found) const;
+  void join(const Head& found);
   SamplesByLink to_write() const;
   SamplesByLink awaited() const;
   bool is_covered() const;
+  bool awaits_search() const;
+  std::vector<LinkStretch> windows() const;
   void follow_writer();
   void follow_links();
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
-  void note_spent(const Head& found);
+  void note_spent(const DumpManifest& found);
   std::optional<ShareContents> marked_contents() const;
   void walk();
   void read(const BlobId& id, const std::function<void(Head)>& done);

@@ -91,7 +91,7 @@ void ManifestChain::set_twin(const BlobRef& twin) {
   blobs_.add(only(twin.id));
 }
 
-void ManifestChain::join(Head other) {
+void ManifestChain::join(Head other, bool is_another_pass) {
   const SamplesByLink own = taken();
   if (own.empty()) {
     go_on_from(std::move(other));
@@ -99,7 +99,7 @@ void ManifestChain::join(Head other) {
   }
   const DumpManifest& manifest = other.manifest;
   SamplesByLink covered(manifest.covered);
-  if ((covered - own).empty()) {
+  if ((covered - own).empty() && (!is_another_pass || (manifest.blobs - base_.blobs).empty())) {
     return;
   }
   for (const LinkStretch& stretch : base_.covered) {

@@ -36,8 +36,9 @@ class ManifestChain {
   /// For a synced blob with the head's bytes.
   void set_twin(const BlobRef& twin);
 
-  /// Adds what another writer's head leads to, if that covers anything new. No draft may be under way.
-  void join(Head other);
+  /// Adds what another writer's head leads to, if that covers anything new. Another pass of the clock has
+  /// other samples and gaps under the same times, so its blobs need only be new. No draft may be under way.
+  void join(Head other, bool is_another_pass);
   /// Whether the head lacks something that was joined.
   bool awaits_joining() const { return awaits_joining_; }
 

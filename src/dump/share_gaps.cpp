@@ -57,6 +57,25 @@ void mark_windows(ShareContents& contents, const SamplesByLink& samples,
   }
 }
 
+void unlist_stored(ShareContents& contents, const SamplesByLink& stored,
+                   std::span<const LinkStretch> windows) {
+  SamplesByLink listed;
+  for (const Gap& gap : std::exchange(contents.gaps, {})) {
+    const auto found = stored.sets().find(gap.link);
+    // One sample may be the mark of a time that came twice.
+    if (found == stored.sets().end() || gap.range.size() == 1 || !found->second.overlaps(gap.range)) {
+      contents.gaps.push_back(gap);
+      continue;
+    }
+    listed.add(gap.link, gap.range);
+    for (const SampleSet left = SampleSet{{gap.range}} - found->second;
+         const SampleRange part : left.ranges) {
+      contents.gaps.push_back({gap.link, part, gap.reason});
+    }
+  }
+  mark_windows(contents, listed, windows);
+}
+
 void fit_in_one_message(std::vector<ShareReport>& reports) {
   std::ranges::sort(reports, {}, &ShareReport::share);
   size_t gaps = 0;

@@ -13,6 +13,9 @@ void shorten_gaps(ShareContents& contents, size_t most, std::span<const LinkStre
 /// Each window that has any of these samples, and no gap, gets the first of them as one.
 void mark_windows(ShareContents& contents, const SamplesByLink& samples,
                   std::span<const LinkStretch> windows);
+/// Takes the samples that are stored out of the gaps. A window that had a gap keeps one (R2).
+void unlist_stored(ShareContents& contents, const SamplesByLink& stored,
+                   std::span<const LinkStretch> windows);
 /// Holds back the contents whose gaps would not fit. Every node prefers the same volumes, so one of them gets
 /// its records, and makes room for the next.
 void fit_in_one_message(std::vector<ShareReport>& reports);

@@ -41,11 +41,11 @@ void ShareWriter::want(const SamplesByLink& wanted) {
   next_look_ = {};
 }
 
-bool ShareWriter::join(const ManifestChain::Head& other) {
+bool ShareWriter::join(const ManifestChain::Head& other, bool is_another_pass) {
   if (is_storing_manifest_) {
     return false;
   }
-  chain_.join(other);
+  chain_.join(other, is_another_pass);
   manifests_ = std::max(manifests_, DumpSeries::count_of(other.blob.id) + 1);
   to_do_ = to_do_ - chain_.taken();
   manifest_due_ = {};

@@ -18,7 +18,7 @@ class ShareWriter {
 
   void want(const SamplesByLink& wanted);
   /// As in ManifestChain. False if it must be offered again later.
-  bool join(const ManifestChain::Head& other);
+  bool join(const ManifestChain::Head& other, bool is_another_pass);
   Instant step();
   /// Stores the head once more (format/dump_manifest.h). It must be idle.
   void store_twin();

@@ -105,6 +105,9 @@ class DumpRig final : public SimulatedStorage, private Machine {
     SamplesByLink missing;
     for (const Gap& gap : contents.gaps) {
       missing.add(gap.link, gap.range);
+      if (first_link_lag > 0 && gap.range.size() == 1) {
+        found.remove({{{{gap.link, gap.link + 1}}}, gap.range});  // It marks a second pass.
+      }
     }
     EXPECT_TRUE(contents.has_more_gaps || wanted - found == missing);
     return contents.gaps;

@@ -352,10 +352,8 @@ TEST(Dump, IsNotCompleteInATimeThatCameTwice) {
   EXPECT_THAT(gaps, Each(Field(&Gap::range, SampleRange{again, again + 1})));
 }
 
-/// A dump's link comes by its first seconds again after a reboot, while no storage node runs.
-void begin_second_pass(DumpRig& rig) {
-  rig.order(0s, 8s, {LinkId{0}, LinkId{1}});
-  rig.loop.run_for(4s);
+/// The first link comes by the last 5 s again, while no storage node runs.
+void reboot_behind(DumpRig& rig) {
   rig.cut_power();
   rig.first_link_lag = 5000;
   rig.restore_power();
@@ -364,22 +362,85 @@ void begin_second_pass(DumpRig& rig) {
   }
 }
 
-/// It is expected to fail.
-TEST(Dump, KeepsWhatTheFirstPassHadAndTheSecondMissed) {
-  DumpRig rig;
-  begin_second_pass(rig);
-  rig.loop.run_for(2s);
+void begin_second_pass(DumpRig& rig) {
+  rig.order(0s, 8s, {LinkId{0}, LinkId{1}});
+  rig.loop.run_for(4s);
+  reboot_behind(rig);
+}
+
+void miss_some_samples(DumpRig& rig, Duration after) {
+  rig.loop.run_for(after);
   rig.silent = {0};
   rig.loop.run_for(100ms);
   rig.silent = {};
-  rig.loop.run_for(3s);
+}
+
+void start_storage(DumpRig& rig) {
   for (uint32_t node = 0; node < rig.size(); ++node) {
     rig.start(node);
   }
+}
+
+auto is_only_a_mark() {
+  return testing::ElementsAre(Field(&Gap::range, testing::Property(&SampleRange::size, 1)));
+}
+
+TEST(Dump, KeepsWhatTheFirstPassHadAndTheSecondMissed) {
+  DumpRig rig;
+  begin_second_pass(rig);
+  miss_some_samples(rig, 2s);
+  rig.loop.run_for(3s);
+  start_storage(rig);
   ASSERT_TRUE(rig.gets_two_copies());
-  const bool has_only_marks =
-      std::ranges::all_of(rig.share->contents->gaps, [](const Gap& gap) { return gap.range.size() == 1; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_only_marks) << "bug 1301: a gap hides stored samples", "bug 1301");
+  EXPECT_THAT(rig.check(), is_only_a_mark());
+}
+
+/// It is expected to fail.
+TEST(Dump, KeepsWhatTheFirstPassHadThoughItsListOfGapsIsCut) {
+  DumpRig rig;
+  rig.most_gaps = 1;
+  begin_second_pass(rig);
+  miss_some_samples(rig, 2s);
+  miss_some_samples(rig, 500ms);
+  rig.loop.run_for(2500ms);
+  start_storage(rig);
+  ASSERT_TRUE(rig.gets_two_copies());
+  const ShareContents& contents = *rig.share->contents;
+  const bool hides_nothing = !contents.has_more_gaps && testing::Value(contents.gaps, is_only_a_mark());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hides_nothing) << "bug 1360: a gap hides stored samples", "bug 1360");
+}
+
+TEST(Dump, ListsWhatBothPassesMissed) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 8s, {LinkId{0}, LinkId{1}});
+  miss_some_samples(rig, 1050ms);
+  rig.loop.run_for(2850ms);
+  reboot_behind(rig);
+  miss_some_samples(rig, 2s);
+  rig.loop.run_for(3s);
+  start_storage(rig);
+  ASSERT_TRUE(rig.gets_two_copies());
+  const SampleRange both{window.begin + 1050, window.begin + 1100};
+  ASSERT_EQ(rig.share->contents->gaps.size(), 1);
+  EXPECT_EQ(rig.share->contents->gaps.front().range & both, both);
+}
+
+TEST(Dump, AwaitsTheFirstPassIfTheSecondHasCoveredAllWithAGap) {
+  DumpRig rig{1, dump_config(4)};
+  rig.order(0s, 3s, {LinkId{0}, LinkId{1}});
+  set_others_read_only(rig, true);
+  rig.loop.run_for(4s);
+  reboot_behind(rig);
+  set_others_read_only(rig, false);
+  for (uint32_t node = 1; node < rig.size(); ++node) {
+    rig.start(node);
+  }
+  miss_some_samples(rig, 2s);
+  EXPECT_FALSE(rig.gets_two_copies(20s));
+  EXPECT_EQ(rig.share->trouble, "storage-0 may have some of it, and does not answer");
+  rig.start(0);
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), is_only_a_mark());
 }
 
 TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsWriterRestarts) {
