@@ -6,7 +6,7 @@ Nearly every change to the product alters the course of every seed. So a fault t
 
 ## On 72a98597
 
-Nine of 11,174 fresh seeds failed, and then two of the usual 2,000 on 8f08ab5f. One showed a bug of the product. Each but 1689 was run again on its own commit with its fix, and passed. Only the fixes in the second to fourth rows are merged, and the fourth still looks only for the bytes.
+Nine of 11,174 fresh seeds failed, and then two of the usual 2,000 on 8f08ab5f. One showed a bug of the product. Each but 1689 was run again on its own commit with its fix, and passed.
 
 | Seeds | Failure | Cause | Fix |
 |---|---|---|---|
@@ -17,9 +17,9 @@ Nine of 11,174 fresh seeds failed, and then two of the usual 2,000 on 8f08ab5f. 
 | 3011424 | Retries are not answered in 60 s | The seed had shrunk the number of decisions that one search of the log takes. Its 875 retries were answered steadily, at 7 to 17 a second. | Each further search that the shrunk limit forces adds 150 ms to the wait. |
 | 3007724 | A dump's `overwritten` after a power cut reaches too far | A new leader committed its first page after 5 ms, and its orders arrived after 10 ms. The checker took the page as proof of the orders. | A new leader has 0.1 s to order dumps. |
 | 3000399 | Nothing is saved any more | One of two storage nodes had its disk rolled back while it ran, to segments without a stamp. It refused them (S5), and its alarm asked for a restart. | In that case the simulated operator restarts it. |
-| 1584 on 8f08ab5f | A dump lists 63 samples that one of its packs has | A link with a slow clock had missed them. After a reboot it came by those times again, and the second pass was stored too. The gap is true of the first. | The checker passes over a `link_gap` that was stored before the pack. |
+| 1584 on 8f08ab5f | A dump lists 63 samples that one of its packs has | A link with a slow clock had missed them. After a reboot it came by those times again, and the second pass was stored too. The gap is true of the first. | The checker passes over a `link_gap` that another writer stored before the pack. |
 
-The opposite of 1584, where the second pass's gap hides samples of the first, is [bug 1301](1301-a-second-pass-hides-a-dumps-samples.md). The checker still fails on that.
+The opposite of 1584, where the second pass's gap hides samples of the first, is [bug 1301](1301-a-second-pass-hides-a-dumps-samples.md). The checker does not excuse that.
 
 **Wrong guesses.** That 3011424 was a hang. That the node in 3001189 had acknowledged a copy whose write had failed.
 

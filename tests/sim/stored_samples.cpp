@@ -1,5 +1,6 @@
 #include "sim/stored_samples.h"
 
+#include "dump/share_writer.h"
 #include "log/dumps.h"
 
 namespace pluck::sim {
@@ -38,15 +39,17 @@ void StoredSamples::note_open(const OpenDump& dump) {
   }
 }
 
-/// What a link had missed stays a gap, also if its clock comes by again and a later pack has those times
+/// What a link had missed stays a gap, also if its clock comes by again and a later writer has those times
 /// (R2).
 std::vector<Gap> StoredSamples::not_missed_before(BlobId pack, const Gap& gap, const Volume& volume) const {
   SampleSet left{{gap.range}};
   for (const auto& [id, bytes] : copies_.sent(volume.manifests)) {
+    if (!copies_.was_sent_before(id, pack) || ShareWriter::mark_of(id) == ShareWriter::mark_of(pack)) {
+      continue;
+    }
     for (const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();
          const Gap& missed : manifest.gaps) {
-      if (missed.link == gap.link && missed.reason == GapReason::link_gap &&
-          copies_.was_sent_before(id, pack)) {
+      if (missed.link == gap.link && missed.reason == GapReason::link_gap) {
         left.remove(missed.range);
       }
     }
