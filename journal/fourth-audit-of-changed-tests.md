@@ -38,3 +38,11 @@ These changes came later. Only their author has checked them.
 - `test_up_succeeds_without_the_disk_of_a_retired_node` failed once on a very busy machine, and 137 repeats of it or of its first half passed. It took any alarm for the one about the mount, and now waits for that one. That this was the cause is only inferred.
 - The old forms of the tests of 932, 1105 and 1106 are back.
 - `Colleagues` now stops timing an answer once its own round is overdue, since a scenario with three slow machines moved the lead. The mutation of that fault now takes this out. No test catches the loss of the older guard, `is_timed`.
+
+Later, all three rules got a test, and a mutation that it catches:
+
+| Rule | Test | Why the old one had no teeth |
+|---|---|---|
+| The bound in `around_next_windows` | `LastResort.WhatIsKeptForMissedClaimsLeavesRoomForALaterClaim` | A ring's writer may also use the half of the hold that dumps leave free. Only a claim of every slot shows the loss. |
+| `add_passed` | `TwoPasses.ANewLeaderKnowsOfAWaitingTriggerThoughTheClockWentBackBeforeTheReboot` | The log's state also has how far each node has come. The new test reads the recorded times in that state. |
+| `is_timed` | `Colleagues.AnAnswerThatCameWhileTheNodeItselfWasHeldUpIsNoHoldUpOfThePath` | The newer guard covers an answer that is read before the next step, and this one an answer after it. |

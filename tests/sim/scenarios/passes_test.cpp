@@ -103,6 +103,22 @@ TEST_P(TwoPasses, ATriggerThatWaitsThroughARebootAndATakeoverIsNotCompleteWithTh
   EXPECT_EQ(gaps_of(waiting).size(), 1);
 }
 
+/// How far the rings have come falls with their clock, so only the interim record tells of the first pass.
+TEST_P(TwoPasses, ANewLeaderKnowsOfAWaitingTriggerThoughTheClockWentBackBeforeTheReboot) {
+  Trial& trial = begin(small_config({.readouts = 3}));
+  trial.faults.withhold(Fetch::kind, readout(trial).id, 4s);
+  const Decision first = decision();
+  const Attempt& waiting = accepted(trial.submit(first));
+  trial.faults.pause(readout(trial).id, 2500ms);
+  trial.await("an interim record", [&] { return !trial.ledger.find(*waiting.trigger)->interim.empty(); });
+  EXPECT_TRUE(trial.ledger.state().recorded.contains(first.t - 1ms));
+  go_back_to(trial, first.t - 10s);
+  trial.run_for(first.t + 3s - trial.loop.clock());
+  trial.faults.crash(trial.leader(), 5s);
+  reboot_at(trial, first.t - 500ms);
+  EXPECT_EQ(answered(waiting).complete, false);
+}
+
 TEST_P(TwoPasses, ANewLeaderKnowsWhatTheOldRingsHadPassed) {
   Trial& trial = begin(small_config({.readouts = 3}));
   for (const Node& builder : trial.config.nodes_of(Role::builder)) {

@@ -34,6 +34,17 @@ TEST_F(LastResort, ClaimedFramesOutlastAnyOutageOfTheNode) {
   EXPECT_EQ(fetch(on_link(2, 64, 128)), Gaps{gap(2, 64, 128, GapReason::overwritten)});
 }
 
+/// The claim takes every slot, as those of triggers and dumps may together.
+TEST_F(LastResort, WhatIsKeptForMissedClaimsLeavesRoomForALaterClaim) {
+  run_until(1000);
+  Keep last = next_keep({at(3200, 4800)});
+  last.next_windows = config.detector.time_of(t0 + 1280);
+  ask<Kept>(last);
+  run_until(3000);
+  away_for(5000);
+  EXPECT_EQ(fetch(on_link(0, 3200, 4800)), complete);
+}
+
 TEST_F(LastResort, ALinkMayRunThroughItsWholeRingAtOnce) {
   run_until(64);
   silent = {0};

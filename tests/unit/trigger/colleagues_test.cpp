@@ -9,6 +9,15 @@
 namespace pluck {
 namespace {
 
+void answer_all(Paths& paths, Colleagues& colleagues) {
+  for (; !paths.probed.empty(); paths.probed.pop_back()) {
+    ASSERT_TRUE(colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{})}));
+  }
+  for (; !paths.echoed.empty(); paths.echoed.pop_back()) {
+    ASSERT_TRUE(colleagues.on_message(paths.echoed.back(), {Echo::kind, encode(Echo{})}));
+  }
+}
+
 TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
   Paths paths;
@@ -16,11 +25,8 @@ TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
   const auto run = [&](Duration length, bool is_cut) {
     for (const Instant end = paths.time + length; paths.time < end; paths.time += 1ms) {
       colleagues.step([](const Node& /*node*/) { return Probe{}; });
-      for (; !is_cut && !paths.probed.empty(); paths.probed.pop_back()) {
-        ASSERT_TRUE(colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{})}));
-      }
-      for (; !is_cut && !paths.echoed.empty(); paths.echoed.pop_back()) {
-        ASSERT_TRUE(colleagues.on_message(paths.echoed.back(), {Echo::kind, encode(Echo{})}));
+      if (!is_cut) {
+        answer_all(paths, colleagues);
       }
     }
   };
@@ -30,6 +36,21 @@ TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
   run(1ms, false);
   EXPECT_GT(colleagues.path_hold_ups(), 0ns);
   EXPECT_LE(colleagues.path_hold_ups(), HoldUps::most_for_one);
+}
+
+TEST(Colleagues, AnAnswerThatCameWhileTheNodeItselfWasHeldUpIsNoHoldUpOfThePath) {
+  const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
+  Paths paths;
+  Colleagues colleagues(paths, config, config.nodes.front());
+  const auto step = [&] { colleagues.step([](const Node& /*node*/) { return Probe{}; }); };
+  for (const Instant end = paths.time + 1s; paths.time < end || paths.probed.empty(); paths.time += 1ms) {
+    answer_all(paths, colleagues);
+    step();
+  }
+  paths.time += 300ms;
+  step();
+  answer_all(paths, colleagues);
+  EXPECT_EQ(colleagues.path_hold_ups(), 0ns);
 }
 
 TEST(Slowness, ANodeThatHasHandedOverRestsAndLongerEachTime) {
