@@ -1,7 +1,7 @@
 # What was only suspected
 
 Models that wrote none of the code listed each weakness that the journal, the manual and the tests of 2f0afab admitted, or that its code suggested. Those that testers then showed have their files in [bugs](bugs).
-This is the verdict on the others, and on the parts that no tester showed, at 783b2bd8. Numbers are those of bugs.
+This is the verdict on the others, and on the parts that no tester showed, at 783b2bd8. Those on memory, restores, the archive's reports and the excuses for clocks are of 2caa70ae. Numbers are those of bugs.
 
 **Shown** means that the case was run for this verdict or for its fix. **Read** means that the verdict rests on the code and the journal alone.
 
@@ -10,11 +10,12 @@ This is the verdict on the others, and on the parts that no tester showed, at 78
 | Case | Verdict | Basis |
 |---|---|---|
 | A run reaches 2^40 - 1 triggers | Further ones are refused. But the number after the last runs over into the run's bits, and the last volume's end then means "not cut". The suspected crash was not traced. It takes 636 days at 20 kHz without a roll. | Read |
-| A bit flips in memory while a single host writes both copies | A stated limit. Reading each write back would catch it, and was not tried. | Read |
-| A backup that is restored on new hosts uses run numbers again | Run 2 was used twice, with no salvage asked for. Without an archive nothing there can tell. | Shown |
+| A bit flips in memory while a single host writes both copies | With both writes held up, one bit was flipped in the builder's pack. The record was `saved` as complete, and `get` then called its samples lost. Without the flip it read. A second checksum after the sync would catch that, for one more pass over each byte, and was not tried. No design catches a flip in a ring, before any checksum, so faulty memory stays a limit. | Shown |
 | An index or a file of pages that both archive folders lack is not made again | Both copies are gone, and that is reported. Making an index anew was not tried. | Read |
 | After archiving to mixed pairs of folders, a damaged pack is not mended | No fix is recorded. Readers use the good copy. | Read |
-| `runs --archive` says "archived" beside "not whole" | Still so. It is only wording. | Read |
+| `runs --archive` says "archived" beside "not whole" | Still so for a run with only a draft, a renamed volume, or one without its manifest. The word says where the samples belong. The counts are unknown, the cause is named, and it exits with 1. | Shown |
+| A volume that lacks a copy is named as missing from folders that never had it | Still so after a change of folders in a run, 460. The fault that it reports is real. | Read |
+| A fifth loss in a frame drops samples | Still so, as the link protocol says, and they are a listed gap. It bounds a message's gaps, and takes packets of under 8 samples with under 32 channels. An earlier verdict here called it stale, wrongly. | Read |
 | A new fault within three polls of the last is called `recovering` | Still so, for up to 15 s. `slow_host` can outlast its fault by 32 s, as the manual says. | Read |
 | A disk image counts as a storage disk of its own | Not examined again | Read |
 
@@ -24,6 +25,7 @@ This is the verdict on the others, and on the parts that no tester showed, at 78
 |---|---|---|
 | A slow storage node costs an accepted dump its samples | [1320](bugs/1320-a-dump-stays-on-a-slow-node.md), new | Shown |
 | Idle connections at etcd's own ports | [1321](bugs/1321-idle-connections-shut-etcd.md), new | Shown |
+| A backup that is restored on new hosts uses run numbers again | [1400](bugs/1400-archived-run-numbers-are-used-again.md), new. Without an archive or a note, nothing can tell. | Shown |
 | The leader's loops without a budget | 106 | Read |
 | Healthy triggers wait when a lost rack is given up | 511 | Read |
 | Three seeds failed, and may pass only because they now draw other faults | Of the kind of 720. Two have likely causes, and 700326 has none. | Read |
@@ -39,7 +41,7 @@ This is the verdict on the others, and on the parts that no tester showed, at 78
 | A destroyed history begins anew in silence, joins alarms, or misnames a restart of etcd | Stale: each has its own entry or words | Read |
 | Other wrong causes in alarms and `explain` | Stale, or fixed by 610 and 974 | Read |
 | A dump is `draining` at 66% written | Stale: the phase follows the bytes | Read |
-| A fifth loss in a frame drops samples | Stale: a frame has a bit for each sample | Read |
+| A whole host of a trial restore hides pages that nobody had noted | Not reproduced. The trial's folder and bookmark replaced one node's, and no stamp or note told of the last three records. The start waited, since the two other nodes had pages that the trial lacks. By reading, a commit that was told of is on two other nodes or in a third host's note since 231, but for 1080. The model was not run again. | Shown |
 | `up` blames another history for root's files | Stale: it names the unreadable files | Read |
 | `verify` aborted once | Closed, 99. The likely cause is gone, but the abort was never provoked. | Read |
 | A new leader gives up triggers that were called `accepted` | Stale: it takes all inherited ones for promised, 910 | Read |
@@ -54,13 +56,13 @@ This is the verdict on the others, and on the parts that no tester showed, at 78
 | Case | Why | Basis |
 |---|---|---|
 | Two folders share a disk behind a hypervisor or a RAID controller | The host is told nothing of it. | Read |
-| Every disk, bookmark and note goes back together, or a whole host of a trial restore hides pages that nobody had noted | No evidence is left. | Read |
+| Every disk, bookmark and note goes back together | No evidence is left. | Read |
 | All pages of 256 leaders in a row are lost | No bounded list can place the earlier ones, 367. | Read |
 | A run of version 1 has lost its start | Its settings were nowhere else. | Read |
 | A board's time is wrong from its boot, or with its count or host | Its packets equal a right board's. | Read |
 | A link's clock steps away, leaps twice, or comes by a time again | Either the count or the time may be wrong, so the samples are a listed gap. | Read |
 | Live time across a reboot of all hosts, or just before a leader's death | Nothing measured it, 364 and 366. A leader that is cut off only from its clients was not tried. | Read |
-| A renamed volume is called missing | Volumes are found by name. Readers fail, and say which they lack. | Shown |
+| A renamed volume is called missing | Volumes are found by name. Readers fail, and say which they lack. It still reads if `--archive` names it. | Shown |
 | An empty run folder counts as the archive's latest run | It is meant, so that nobody gets an earlier run in its place. | Shown |
 | Triggers or a dump wait for a node that no builder reaches, or for a dead host | It may have the only copy. Only `exclude` or `retire` says otherwise. Dropped large packets are fixed, 911 and 916. | Read |
 | A silent readout node's modules become `busy` | It could keep no more, 82. | Read |
@@ -87,19 +89,20 @@ Authenticating links' packets, encrypting the connections and the web page, canc
 
 ## The tests
 
-All of these were only read. [Excuses](excuses-that-end-with-their-faults.md) and [mutations](what-counts-as-catching-a-mutation.md) have the details.
+These were only read, unless they give a count of seeds. [Excuses](excuses-that-end-with-their-faults.md) and [mutations](what-counts-as-catching-a-mutation.md) have the details.
 
 | Case | Verdict |
 |---|---|
 | Any storage trouble, or any lost disk, excuses a dump's gaps | Fixed: it must concern that writer. |
 | One cut path, or dropped large packets, excuse an accepted trigger's gaps | Fixed: that takes an exclusion or a write-off. |
-| A takeover excuses a dump that ends early | Fixed. A clock that was wrong before the dump still does. |
+| A takeover excuses a dump that ends early | Fixed. A clock that was wrong before the dump still does, but none of the seeds 1 to 600 needed that. |
 | `busy` always passes, and other refusals pass for good after a fault | Fixed, but for refusals under a quota |
 | The checker takes the log's word for too many damaged records | Fixed: it counts them too. |
 | A needless refusal of `salvage` passes | Fixed: the disks must show the need. |
 | One volume's loss excuses all packs that stay | Fixed. Runs that the log lacks are still left out, 492. |
 | A node may delete its only copy of a page | Narrowed after a salvage. The two other excuses stay, with reasons. |
-| The excuses for wrong clocks are wider than the manual | Still so |
+| A wrong clock beside a second fault excuses any gap nearby | Still so. Each gap of the seeds 1 to 600 was judged again without that excuse, and two seeds needed it: one for `overwritten`, and one for `link_gap`. They were not traced, so they may be bugs. The manual promises nothing for such a pair, and the page on testing now names the excuse. |
+| A slow clock excuses two frames, new rings one sample, and a link's step 0.2 s more | Still so, and each follows from the design. None of those seeds needed the second frame, that sample or the 0.2 s, so they hide nothing there. The scenarios were not counted. Two like boards were fixed by 926 and 1061. |
 | No scenario catches a record with a lost pack that is called complete | Not checked |
 | The simulator has a stand-in for the archiver's work on files | Still so |
 | Tests assert a loss that was renamed a limit | Stale: 112, 240, 271 and 281 are open with expected failures, and 311 is fixed. |
