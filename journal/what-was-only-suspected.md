@@ -101,7 +101,7 @@ These were only read, unless they give a count of seeds. [Excuses](excuses-that-
 | A needless refusal of `salvage` passes | Fixed: the disks must show the need. |
 | One volume's loss excuses all packs that stay | Fixed. Runs that the log lacks are still left out, 492. |
 | A node may delete its only copy of a page | Narrowed after a salvage. The two other excuses stay, with reasons. |
-| A wrong clock beside a second fault excuses any gap nearby | Still so. Each gap of the seeds 1 to 600 was judged again without that excuse, and two seeds needed it: one for `overwritten`, and one for `link_gap`. They were not traced, so they may be bugs. The manual promises nothing for such a pair, and the page on testing now names the excuse. |
+| A wrong clock beside a second fault excuses any gap nearby | Still so. Each gap of the seeds 1 to 600 was judged again without that excuse, on 8179f5d5, and two seeds needed it. Judging by their faults, neither is a bug. In 102 a host booted with its clock ahead, so its links never had those times. In 478 a host came by its times again after a reboot, and its records have the mark of a second pass. The manual promises nothing for such a pair, and the page on testing now names the excuse. |
 | A slow clock excuses two frames, new rings one sample, and a link's step 0.2 s more | Still so, and each follows from the design. None of those seeds needed the second frame, that sample or the 0.2 s, so they hide nothing there. The scenarios were not counted. Two like boards were fixed by 926 and 1061. |
 | No scenario catches a record with a lost pack that is called complete | Not checked |
 | The simulator has a stand-in for the archiver's work on files | Still so |
