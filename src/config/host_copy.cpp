@@ -1,5 +1,6 @@
 #include "config/host_copy.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -147,12 +148,13 @@ fs::path link_to(const fs::path& dir, const fs::path& file) {
   return {};
 }
 
-/// Where the copy may be, judging also by any line that sets a `dir`.
+/// Where the copy may be, judging also by any line that sets a `dir`. No other folder is looked into, since
+/// it may hang.
 std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text) {
   std::vector<fs::path> dirs = linked_dirs(file);
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     const std::vector<std::string> parts = absl::StrSplit(line, absl::ByAnyChar("\"'"));
-    if (parts.size() > 2 && parts[0].find("dir") != std::string_view::npos) {
+    if (parts.size() > 2 && absl::StrReplaceAll(parts[0], {{" ", ""}, {"\t", ""}}).ends_with("dir=")) {
       dirs.push_back(file.parent_path() / parts[1]);
     }
   }
