@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from harness import blobs
 from harness.disks import compiled, preloading
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
@@ -76,10 +77,12 @@ def test_a_takeover_while_the_hosts_go_down_keeps_the_clean_end(running):
 
     gone = int(leader[-1])
     cluster.wipe(f"storage-{gone}", f"storage-{(gone + 1) % 3}")
+    # If both copies of its samples were on those disks, `list` says so as soon as the monitor knows.
+    truths = [records] if blobs.packs(cluster, 1) else [records, [{**records[0], "complete": False}]]
     for host in THREE_SERVERS:
         cluster.pluck("up", "--detach", "--host", host)
     assert cluster.start_run() == 2
-    assert cluster.objects("list", "--run", 1) == records
+    assert cluster.objects("list", "--run", 1) in truths
 
 
 def test_etcd_needs_no_name_server_where_a_host_s_name_means_loopback(configured):
