@@ -14,10 +14,11 @@ Result<std::optional<std::string>> find_known_losses(Reader& reader) {
   const Result<ClusterStatus> monitors =
       client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::monitor; });
   PLUCK_TRY(monitors);
-  // A monitor reports no other alarms as its own.
   for (const std::optional<Report>& report : monitors->reports) {
-    if (report && !report->alarms.empty()) {
-      return report->alarms.front();
+    for (const std::string& alarm : report ? report->alarms : std::span<const std::string>()) {
+      if (tells_of_loss(alarm)) {
+        return alarm;
+      }
     }
   }
   for (const TriggerRange damaged : head->state.damaged.exact.ranges) {

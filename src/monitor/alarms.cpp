@@ -8,6 +8,7 @@
 #include <ranges>
 #include <set>
 
+#include "client/known_losses.h"
 #include "client/single_copies.h"
 #include "client/spare_storage.h"
 #include "core/wording.h"
@@ -364,6 +365,9 @@ class AlarmFinder {
       const std::optional<Report>& report = status_.reports.at(node.id.value);
       for (const std::string& text :
            report && !status_.is_retired(node.id) ? report->alarms : std::span<const std::string>()) {
+        if (tells_of_loss(text)) {
+          continue;
+        }
         std::string words = Gist(text).words;
         std::erase_if(words, [](unsigned char letter) { return std::isalpha(letter) == 0; });
         alike[words].push_back({&node, text});
@@ -405,8 +409,8 @@ class AlarmFinder {
   }
 
   void check_reports() {
-    for (const Role role :
-         {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder, Role::archiver}) {
+    for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder,
+                            Role::archiver, Role::monitor}) {
       std::vector<std::pair<const Node*, std::string>> lines;
       for (const auto& [words, alike] : complaints_of(role)) {
         const size_t own_lines = alike.size() > max_alarms_alike ? 1 : alike.size();
@@ -507,7 +511,9 @@ class AlarmFinder {
     }
     for (const Node& monitor : config_.nodes_of(Role::monitor)) {
       for (const std::string& text : status_.reports.at(monitor.id.value).value_or(Report{}).alarms) {
-        raise("data_lost", text);
+        if (tells_of_loss(text)) {
+          raise("data_lost", text);
+        }
       }
     }
     // After a start the storage nodes need a moment to find each other's copies.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "client/known_losses.h"
 #include "client/run_watch.h"
 #include "client/single_copies.h"
 #include "core/wording.h"
@@ -138,7 +139,7 @@ std::vector<std::string> LossWatch::alarms() const {
   if (!findings_.pages.empty()) {
     lost.insert(lost.begin(), "log page " + some_of(range_names(findings_.pages), max_named));
   }
-  return {fmt::format("saved data of run {} is lost: no storage node has a copy of {}",
+  return {fmt::format("{}{} is lost: no storage node has a copy of {}", loss_alarm_opening,
                       some_of(range_names(findings_.runs()), max_named), some_of(lost, max_named))};
 }
 

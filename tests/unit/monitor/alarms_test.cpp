@@ -78,6 +78,13 @@ auto alarm(const std::string& kind, const std::string& words) {
   return AllOf(StartsWith(kind + " "), HasSubstr(words));
 }
 
+TEST_F(Alarms, OnlyWhatAMonitorSaysOfSavedDataIsALoss) {
+  report_of("monitor-0")->alarms = {"large packets are dropped"};
+  EXPECT_THAT(alarms(), ElementsAre("node_trouble monitor-0: large packets are dropped"));
+  report_of("monitor-0")->alarms = {"saved data of run 1 is lost"};
+  EXPECT_THAT(alarms(), ElementsAre("data_lost saved data of run 1 is lost"));
+}
+
 TEST_F(Alarms, AHealthyClusterHasNone) {
   EXPECT_THAT(alarms(), IsEmpty());
 }
