@@ -133,6 +133,7 @@ class RemoteBlobStore final : public BlobStore {
     return least;
   }
   uint64_t allocated_bytes() const override { return view_.allocated_bytes(); }
+  uint64_t free_bytes_if_emptied() const override { return view_.free_bytes_if_emptied(); }
   uint64_t free_bytes_heard_within(Duration silence) const override {
     return view_.free_bytes_heard_within(silence);
   }

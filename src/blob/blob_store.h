@@ -145,6 +145,8 @@ class BlobStore : public Machine, public BlobSource {
   virtual uint64_t allocated_bytes() const { return free_bytes(); }
   /// What free_bytes() would be without the nodes that have owed an answer for this long.
   virtual uint64_t free_bytes_heard_within(Duration /*silence*/) const { return free_bytes(); }
+  /// What it would be at most if the nodes that answer held nothing.
+  virtual uint64_t free_bytes_if_emptied() const { return UINT64_MAX; }
 };
 
 }  // namespace pluck

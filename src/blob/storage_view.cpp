@@ -238,14 +238,14 @@ bool StorageView::can_store(BlobKind kind) const {
   return find_two_that_suffice(all() | std::views::filter(takes_kind)).has_value();
 }
 
-std::vector<StorageId> StorageView::nodes_for_packs(Duration patience) const {
+std::vector<StorageId> StorageView::nodes_for_packs(Duration patience, BlobKind taken) const {
   const auto is_live_data_node = [&](StorageId node) {
     return !is_control(node) && takes(node, BlobKind::page) && silence(node) < patience;
   };
   const bool needs_control = !find_two_that_suffice(all() | std::views::filter(is_live_data_node));
   std::vector<StorageId> nodes;
   std::ranges::copy_if(all(), std::back_inserter(nodes), [&](StorageId node) {
-    return takes(node, BlobKind::pack) && silence(node) < patience && (needs_control || !is_control(node));
+    return takes(node, taken) && silence(node) < patience && (needs_control || !is_control(node));
   });
   return nodes;
 }
@@ -266,6 +266,15 @@ std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) co
                      std::min(room.own, room.kept + room.shared / users[filesystem_of(node)])});
   }
   return rooms;
+}
+
+uint64_t StorageView::free_bytes_if_emptied() const {
+  std::vector<NodeRoom> rooms;
+  for (const StorageId node : nodes_for_packs(unusable_silence, BlobKind::page)) {
+    const StorageState& state = links_[node.value].state;
+    rooms.push_back({saving_domains_[node.value], std::max(state.room.own, state.room_if_emptied)});
+  }
+  return assured_room(rooms);
 }
 
 std::vector<PackRoom> StorageView::pack_rooms() const {

@@ -103,6 +103,7 @@ class StorageView {
   uint64_t free_bytes_heard_within(Duration patience) const {
     return assured_room(rooms_of(nodes_for_packs(patience)));
   }
+  uint64_t free_bytes_if_emptied() const;
   std::vector<PackRoom> pack_rooms() const;
   /// As BlobStore::keep_room. Call it many times a second.
   void keep_room(uint64_t bytes, uint64_t promised);
@@ -166,7 +167,8 @@ class StorageView {
     return first == nodes.end() ? std::nullopt : std::optional(std::pair(*first, *std::next(first)));
   }
 
-  std::vector<StorageId> nodes_for_packs(Duration patience) const;
+  /// With `taken` as pages, also those that have no room for packs.
+  std::vector<StorageId> nodes_for_packs(Duration patience, BlobKind taken = BlobKind::pack) const;
   FilesystemName filesystem_of(StorageId node) const;
   std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
   const Assured& assured() const;

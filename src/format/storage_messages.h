@@ -129,6 +129,7 @@ struct StorageState {
   uint64_t allocated_for = 0;
   Since<5> version_5;
   std::vector<StorageId> draining;  ///< As in StorageOrders.
+  uint64_t room_if_emptied = 0;     ///< What `room.own` would be if all that the node holds were freed.
 };
 
 /// The payload is the blob.

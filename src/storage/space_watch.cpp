@@ -44,17 +44,25 @@ SpaceWatch::Budget SpaceWatch::quota_budget() const {
   return {less(quota_, used), reserve_for(quota_)};
 }
 
-uint64_t SpaceWatch::inode_room() const {
-  const uint64_t inodes = less(space_.free_inodes, reserved_inodes);
+uint64_t SpaceWatch::inode_room(uint64_t free_inodes) {
+  const uint64_t inodes = less(free_inodes, reserved_inodes);
   return std::min(inodes, UINT64_MAX / bytes_per_inode) * bytes_per_inode;
 }
 
 StorageRoom SpaceWatch::room() const {
   const Budget filesystem = filesystem_budget();
   const Budget quota = quota_budget();
-  const uint64_t all = std::min(filesystem.beyond(filesystem.reserve), inode_room());
+  const uint64_t all = std::min(filesystem.beyond(filesystem.reserve), inode_room(space_.free_inodes));
   const uint64_t kept = std::min(all, space_.kept_bytes);
   return {std::min(all, quota.beyond(quota.reserve)), all - kept, space_.filesystem, kept};
+}
+
+uint64_t SpaceWatch::room_if_emptied() const {
+  const auto emptied = [this](Budget budget) {
+    return less(budget.left + inventory_.stored_bytes(), budget.reserve);
+  };
+  const uint64_t inodes = std::min(space_.free_inodes, UINT64_MAX / 2) + inventory_.segments().size();
+  return std::min({emptied(filesystem_budget()), emptied(quota_budget()), inode_room(inodes)});
 }
 
 bool SpaceWatch::has_room_for_pack(uint64_t size) const {

@@ -30,6 +30,7 @@ class SpaceWatch {
 
   bool is_known() const { return is_known_; }
   StorageRoom room() const;
+  uint64_t room_if_emptied() const;
   uint64_t kept_bytes() const { return space_.kept_bytes; }
   bool has_room_for_pack(uint64_t size) const;
   /// Repair gets only what the leader has not asked for, and none of the reserve.
@@ -66,8 +67,8 @@ class SpaceWatch {
   uint64_t unmeasured_bytes() const;
   Budget filesystem_budget() const;
   Budget quota_budget() const;
-  /// How many bytes of packs the free inodes are sure to do for.
-  uint64_t inode_room() const;
+  /// How many bytes of packs so many free inodes are sure to do for.
+  static uint64_t inode_room(uint64_t free_inodes);
   std::string way_to_make_room(Budget budget, bool is_quota) const;
   /// How much to keep from the next measurement on.
   uint64_t choose_kept_bytes() const;

@@ -272,7 +272,8 @@ class StorageNode final : public Machine {
             space_.capacity(),
             space_.allocated_for(),
             {},
-            orders_.current().draining};
+            orders_.current().draining,
+            space_.room_if_emptied()};
   }
 
   uint64_t mishaps() const { return inventory_.segments_with_losses() + read_health_.breakdowns(); }

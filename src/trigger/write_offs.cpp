@@ -76,8 +76,10 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
       !state.dumps.open.empty() && context_.blobs.free_bytes() > least_free_bytes +
                                                                      2 * state.last_record_bytes +
                                                                      parts_.dumps.bytes_for_awaited();
-  const bool lacks_room =
-      !is_only_set_aside && is_all_freed && parts_.admission.busy_everywhere() == DeadCause::storage;
+  // Nor what other programs have taken, or what is on the disks of nodes that are away.
+  const bool lacks_room = !is_only_set_aside && is_all_freed &&
+                          parts_.admission.busy_everywhere() == DeadCause::storage &&
+                          context_.blobs.free_bytes_if_emptied() > least_free_bytes;
   const bool is_short =
       state.phase == RunPhase::running && (lacks_room || parts_.admission.is_crowded_by_parked());
   short_since_ = is_short ? std::min(short_since_, now) : never;

@@ -298,6 +298,19 @@ TEST_P(AbsentReadouts, AreNotWrittenOffForRoomThatIsSetAsideForADump) {
   answered(*largest, 3min);
 }
 
+TEST_P(AbsentReadouts, AreNotWrittenOffForRoomThatAnotherProgramHasTaken) {
+  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  SimDisk& filled = trial.cluster.disk(StorageId{1});
+  filled.conditions.capacity = filled.used_bytes() + (512U << 10);
+  trial.run_for(3s);
+  const Attempt& promised = promise(trial);
+  trial.faults.isolate(trial.node(Role::storage, 0).id, 1h);
+  cut_off(trial);
+  trial.run_for(10s);
+  EXPECT_EQ(answered(trial.submit(decision(module(3)))).refusal, RefusalReason::busy);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
 TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
   Config config = small_config();
   config.buffer = 6s;
