@@ -1,11 +1,15 @@
 # The live time of a run on tape counts later runs
 
-Status: open
+Status: fixed
 
-**Found by** a model that wrote none of the code, testing the fix of [958](958-released-runs-log-is-never-freed.md).
+**Found by** a model that wrote none of the code, trying the fix of [958](958-released-runs-log-is-never-freed.md).
 
-**How it showed.** An earlier run was not archived, and a later one was archived and moved to tape. `pluck livetime` gave 5.9 s for that run of 2.6 s, and exited with 1.
+**How it showed.** Run 1 stayed, and runs 2 to 4 were archived and taken away. `livetime --run 2` gave figures that were too large, beside its error.
 
-**Likely cause.** Its pages lie in a freed stretch of the log, so the reader does not see its end.
+**Cause.** Run 2's first page stays for run 1's sake. So the run was found, and the count went on past its freed end.
 
-**Test.** None yet.
+**Fix.** A run in a freed stretch is refused unless a folder has a volume of it.
+
+**Test.** `test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before`.
+
+**Cost.** None.

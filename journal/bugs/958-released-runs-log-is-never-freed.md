@@ -17,8 +17,10 @@ A reader of a stored run could now lose the head that it began with, so it goes 
 | Free only whole entries of the head's catalog, with no reads | A run of ten pages could keep thousands. |
 | Free volume by volume | The list of runs needs pages of a run until its last volume sums it up. |
 
-**Cost.** Up to 256 ranges in each page, a few for each run that stays. Behind such a run, the latest run's log waits for the next start. A file of pages is written again only once half of it is freed: a first test with three archived runs among seven waited in vain, and passed once those had most of the pages.
+**Cost.** Up to 256 ranges in each page, a few for each run that stays. Behind such a run, the latest run's log waits for the next start. It caused [1245](1245-live-time-of-a-run-on-tape.md).
+
+**Still open: a file of pages is written again only once half of it is freed.** A first test with three archived runs among seven waited in vain. Giving those most of the pages still failed under load, so the test now gives each run its own files.
 
 **Still open: `release` frees no log.** Nothing was built. Exports do not have the pages, which retries, `list` and `livetime` of a released run read, so deleting them would free what no copy holds. Archiving the released run frees them.
 
-**Test.** `test_a_run_that_stays_pins_nothing_else.py`, `FreedLog.ARunThatStaysKeepsOnlyItsOwnPages` and `NeededPagesTest`. `test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log` is expected to fail.
+**Test.** `test_a_run_that_stays_pins_nothing_else.py`, `FreedLog.ARunThatStaysKeepsOnlyItsOwnPages` and `NeededPagesTest`. `test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log` and `test_a_short_archived_run_gives_back_its_room_beside_a_long_one_that_stays` are expected to fail.

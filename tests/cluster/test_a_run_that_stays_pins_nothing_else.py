@@ -6,14 +6,17 @@ from harness import blobs
 from harness.archives import archive, folders, held_before_rename, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, cut_power, save, start_hosts, take_run, verdict
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 from test_freed_log import answers, await_freed, retried, run_lines
 
 
-def await_mostly_freed(cluster, folder, run):
+def await_mostly_freed(cluster, folder, run, seconds=PATIENCE_S):
     pages = manifest(volumes(folder, run)[-1])["pages"]
     numbers = set(range(pages["begin"], pages["end"]))
-    eventually(lambda: len(numbers & set(blobs.pages(cluster))) < len(numbers) / 2, f"run {run}'s log to go")
+    eventually(
+        lambda: len(numbers & set(blobs.pages(cluster))) < len(numbers) / 2, f"run {run}'s log to go", seconds
+    )
 
 
 def start_next_in_new_files(cluster):
@@ -52,10 +55,28 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
     assert everything() == before
     assert all(record in cluster.objects("list", "--at", record["t"]) for record in sought)
 
+    away = {folder: folder.rename(folder.with_suffix(".away")) for folder in pair}
+    refused = cluster.pluck("livetime", "--run", 2, expect=1)
+    assert not refused.stdout and "is only in" in refused.stderr
+    for folder, moved in away.items():
+        moved.rename(folder)
+
     for run in (4, 1):
         assert "Lost" not in archive(cluster, pair, run=run).stdout
     await_freed(cluster, pair[0], 5)
     assert everything() == before
+
+
+@open_bug(958, "a file of pages keeps its room until half of them are freed")
+def test_a_short_archived_run_gives_back_its_room_beside_a_long_one_that_stays(running):
+    cluster = running(**SMALL)
+    for run, count in ((1, 100), (2, 15)):
+        save(cluster, f"key{run}-", count)
+        cluster.stop_run()
+        cluster.start_run()
+    archive(cluster, pair := folders(cluster), run=2)
+    with known_bug():
+        await_mostly_freed(cluster, pair[0], 2, cluster.allow(10))
 
 
 def test_a_reader_of_a_run_that_stays_outlasts_the_head_that_it_began_with(running):
