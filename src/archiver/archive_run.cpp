@@ -110,7 +110,9 @@ class RunArchiver {
 
   Result<> plan() {
     Result<std::map<uint32_t, VolumePlan>> plans;
-    if (is_archived_in_part(state_, run_.number)) {
+    // Before a restore, the archivers may have written the volumes that wait.
+    if (is_archived_in_part(state_, run_.number) ||
+        (is_left_to_this() && find_volume(state_, volume_id(run_.number, 1)) != nullptr)) {
       plans = plan_archived_volumes(options_.folders, run_.number, state_.lineage);
       PLUCK_TRY(plans);
       std::erase_if(*plans, [this](const auto& plan) {
@@ -195,6 +197,11 @@ class RunArchiver {
     for (const VolumeArchiver& volume : volumes_) {
       log.pages.add(volume.verified_pages());
       own.add(volume.planned().pages);
+      // So what was spared goes, once a manifest lists it and its files have been read back.
+      if (options_.accept_losses && !is_dump_volume(volume.planned().name.number)) {
+        log.pages.add((state_.volumes.freed.given_up_pages & RangeSet<PageNumber>{{volume.planned().pages}}) -
+                      report_.losses.pages);
+      }
     }
     if (options_.accept_losses) {
       log.given_up = (report_.losses.pages & own) - log.pages - state_.archived_pages;

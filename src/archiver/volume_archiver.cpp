@@ -103,6 +103,18 @@ class VolumeFiller final : public BlobTaker {
   ArchiveProgress progress_{"Reading the log"};
 };
 
+/// A history that a restore has abandoned may have a longer volume of the same name, which no reader takes.
+Result<> check_history(const VolumePair& volume, const VolumeManifest& planned, const Lineage& lineage) {
+  for (size_t copy = 0; copy < volume.folders().size(); ++copy) {
+    if (const RunInfo& run = volume.manifest(copy).run;
+        run.head_place > planned.run.head_place && !lineage.includes(run.position())) {
+      return failure("{} ends in a history that was given up; move it away from both folders",
+                     volume.folders().at(copy).native());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool ArchiveOptions::accepts_again(const LogState& state, RunNumber number) const {
@@ -157,6 +169,7 @@ Result<bool> VolumeArchiver::complete_next(const VolumeAttempt& attempt) {
   const Result<bool> has_manifest = volume.load_manifests();
   PLUCK_TRY(has_manifest);
   if (*has_manifest) {
+    PLUCK_TRY(check_history(volume, plan_.manifest, state_.lineage));
     follow(volume);
     return take_whole(std::move(volume)).map([] { return true; });
   }

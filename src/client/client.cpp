@@ -404,10 +404,10 @@ Result<RunInfo> Client::find_run(RunNumber run) {
                    *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
-  // A few pages within a freed stretch stay for an earlier run's sake, and one may have this run's start.
+  // A few pages among the freed ones stay, as for an earlier run's sake, and one may have this run's start.
   const bool is_in_stretch =
       *answer && now->state.archived.contains(run) &&
-      now->state.freed_stretches.overlaps(Range<PageNumber>{(*answer)->first_page, now->place.page});
+      freed_pages(now->state).overlaps(Range<PageNumber>{(*answer)->first_page, now->place.page});
   if (archive && !archive->has_volumes && (!*answer || (*answer)->start_is_lost || is_in_stretch) &&
       whole_from(now->state) > PageNumber{}) {
     return failure("run {} is only in {}, but {}", run, archive->place, archive->lacks());

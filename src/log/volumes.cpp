@@ -408,6 +408,18 @@ void note_loss_accepted(LogState& state, RunNumber run) {
   repeat_accepted_losses(state.volumes);
 }
 
+void doubt_earlier_releases(LogState& state) {
+  FreedPacks& freeable = state.volumes.freeable;
+  if (state.version >= decltype(freeable.version_5)::added_in || state.released.empty()) {
+    return;
+  }
+  for (const Range<RunNumber> runs : state.released.ranges) {
+    freeable.accepted.add({volumes_of(runs.begin).begin, volumes_of(runs.end).begin});
+  }
+  freeable.given_up_pages = state.archived_pages;
+  repeat_accepted_losses(state.volumes);
+}
+
 void note_archived_pages(LogState& state, const ArchivedLog& archived) {
   RangeSet<PageNumber>& given_up = state.volumes.freeable.given_up_pages;
   given_up = given_up - (archived.pages - archived.given_up);

@@ -65,6 +65,8 @@ Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool arch
 void note_released(LogState& state, RunNumber run, bool is_archived);
 /// Before that, if the copies lack something. It may be repeated, for what has come back since.
 void note_loss_accepted(LogState& state, RunNumber run);
+/// Version 4 did not log which of its releases had accepted a loss, so each counts as one that has.
+void doubt_earlier_releases(LogState& state);
 /// A page that was given up is spared until a report names it as verified.
 void note_archived_pages(LogState& state, const ArchivedLog& archived);
 bool has_accepted_loss(const LogState& state, RunNumber run);

@@ -656,8 +656,9 @@ class StorageNode final : public Machine {
     }
     if (const RangeSet<RunNumber> runs = inventory_.returned_runs(); !runs.empty()) {
       all.push_back(fmt::format(
-          "it keeps packs of run {0} that came back after its loss was accepted: repeat `pluck archive --run "
-          "{0} --accept-losses` to archive and free them, or that `pluck release` to give them up",
+          "it keeps packs of run {0} that came back after its loss was accepted, or after an earlier version "
+          "freed it: give `pluck archive --run {0} --accept-losses` to archive and free them, or `pluck "
+          "release` with that option to give them up",
           runs.ranges.front().begin));
     }
     if (world_.now() < loss_alarm_until_) {

@@ -3,14 +3,25 @@
 import subprocess
 import threading
 
+from harness import blobs
 from harness.archives import archive, finished_volumes, folders
 from harness.client import decision
+from harness.folders import back_up
 from harness.freeing import wait_until_freed
-from harness.histories import SMALL, back_up_all, cut_power, put_all_in_place, salvage, save, start_in_doubt
+from harness.histories import (
+    SMALL,
+    STORAGE,
+    back_up_all,
+    cut_power,
+    put_all_in_place,
+    salvage,
+    save,
+    start_in_doubt,
+)
 from harness.known_bugs import known_bug, open_bug
 from harness.last_release import installed, last_release
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+from test_archivers import SHORT_VOLUMES, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_freed_log import await_freed
 from test_only_verified_data_is_freed import with_storage_down
 
@@ -35,7 +46,6 @@ def test_a_reader_whose_run_was_freed_under_it_waits_for_a_leaders_word(running)
     assert 1 + len(rest) == saved and reader.wait(PATIENCE_S) == 0
 
 
-@open_bug(1241, "packs that return are deleted if an earlier release accepted their loss")
 def test_a_pack_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade(running):
     with installed(last_release()):
         cluster = running(**SMALL)
@@ -50,12 +60,50 @@ def test_a_pack_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade
         cluster.down()
     cluster.up()
     with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), backup)
+    wait_for_alarm(cluster, "after an earlier version freed it")
     archive(cluster, pair, "--accept-losses")
-    with known_bug():
-        assert cluster.verifies(1)
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go, now that they are archived")
+    assert cluster.verifies(1)
 
 
-@open_bug(1242, "after a restore, `pluck archive` writes a run's records a second time")
+def test_a_page_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade(running):
+    with installed(last_release()):
+        cluster = running(**SMALL)
+        save(cluster, "key", 3)
+        cluster.stop_run()
+        records = cluster.objects(*(get := ("get", "--run", 1, "1-3")))
+        cluster.down()
+        lost = blobs.page_with(cluster, "key1")
+        files = {blob.places[0][0] for blob in (lost, *blobs.packs(cluster, 1))}
+        backup = {file: file.read_bytes() for file in files}
+        lost.destroy()
+        cluster.up()
+        archive(cluster, pair := folders(cluster), "--accept-losses")
+        eventually(lambda: not any(file.exists() for file in files), "the run to be freed")
+        cluster.down()
+    cluster.up()
+    with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
+    wait_for_alarm(cluster, "after an earlier version freed it")
+    archive(cluster, pair, "--accept-losses")
+    eventually(lambda: min(blobs.pages(cluster)) > lost.page, "the pages to go, now that they are archived")
+    for source in ((), *(("--archive", folder) for folder in pair)):
+        assert cluster.objects(*get, *source) == records
+
+
+def test_what_an_earlier_release_freed_is_answered_for_while_a_storage_node_is_down(running):
+    with installed(last_release()):
+        cluster = running(**SMALL)
+        assert cluster.results(line := decision("old", modules="all")) == ["saved"]
+        cluster.stop_run()
+        archive(cluster, folders(cluster))
+        wait_until_freed(cluster, "old")
+        cluster.down()
+    cluster.up()
+    cluster.kill("storage-0")
+    (outcome,) = cluster.submit(line, timeout=PATIENCE_S)
+    assert outcome.trigger == (1, 1) and cluster.record(outcome)["complete"]
+
+
 def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     away = pair[1].rename(cluster.root / "away")
@@ -72,8 +120,31 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
     salvage(cluster)
     archive(cluster, pair)
     (run,) = cluster.objects("runs", "--archive", pair[0])
-    with known_bug():
-        assert run["saved"] == 2
+    assert run["saved"] == 2 and cluster.verifies(1)
+
+
+def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):  # noqa: F811
+    with installed(last_release()):  # Its command takes all of a run that waits for volume 1.
+        cluster, pair = archiving(SHORT_VOLUMES)
+        cluster.kill("archiver-0")
+        for cuts in (1, 2, 3):
+            save(cluster, f"key{cuts}-", 1)
+            eventually(lambda cuts=cuts: cluster.status()["archive"]["waiting_volumes"] >= cuts, "a cut")
+        backups = {name: back_up(cluster, name) for name in STORAGE}
+        cluster.stop_run()
+        archive(cluster, pair, "-c", cluster.other_file(settings={}), expect=1)
+        assert finished_volumes(pair[0])
+        cluster.down()
+    cluster.reconfigure(settings={})
+    put_all_in_place(cluster, backups)
+    start_in_doubt(cluster)
+    salvage(cluster)
+    assert "a history that was given up" in archive(cluster, pair, "--accept-losses", expect=1).stderr
+    for folder in pair:
+        (folder / "run-000001").rename(cluster.root / f"abandoned-{folder.name}")
+    archive(cluster, pair, "--accept-losses")
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    assert [record["complete"] for record in cluster.objects("get", "--run", 1, "1-3")] == [True] * 3
 
 
 def retry_after_a_restart(cluster, line):

@@ -73,6 +73,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       confirmed_beat_(office.beat),
       firmly_retired_(head.firmly_retired) {
   state_.accounted_until = office.served_at.value_or(state_.accounted_until.value_or(head.written_at));
+  doubt_earlier_releases(state_);
   state_.version = std::max(state_.version, written_page_version);
   if (office.lineage) {
     state_.lineage = committed_state_.lineage = context.notes.complete(*office.lineage).recent();

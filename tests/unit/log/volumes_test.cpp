@@ -211,6 +211,20 @@ TEST_F(Volumes, AnAcceptedLossFreesNothingOfItsVolumeByNumber) {
   EXPECT_FALSE(orders.frees(volume_id(run, 2), RunId{}) || orders.frees(volume_id(run, 2), RunId{}, {5, 5}));
 }
 
+TEST_F(Volumes, WhatVersion4ReleasedIsNotFreedByNumber) {
+  state.released.add({run, run + 1});
+  state.archived_pages.add({PageNumber{1}, PageNumber{9}});
+  for (const FormatVersion version : {5, 4}) {
+    state.version = version;
+    doubt_earlier_releases(state);
+    const StorageOrders orders{.released = {{{run, run + 2}}}, .freed = state.volumes.freed};
+    EXPECT_EQ(orders.frees(volume_id(run, 1), RunId{}), version == 5);
+    EXPECT_EQ(orders.frees(volume_id(run, first_dump_volume), RunId{}), version == 5);
+    EXPECT_EQ(orders.freed.given_up_pages.contains(PageNumber{8}), version == 4);
+    EXPECT_TRUE(orders.frees(volume_id(run + 1, 1), RunId{}));
+  }
+}
+
 TEST_F(Volumes, ARunIsArchivedOnceItsLastDumpIsDropped) {
   open_dump(state, {.accepted = {trigger_id(run, 3)}});
   EXPECT_TRUE(note(1, fill(true)) && !state.archived.contains(run));
