@@ -14,4 +14,4 @@ So its records can be read as soon as the disk is back, and repeating the comman
 **Test.** `test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back`, and `APageThatWasGivenUpIsSparedUntilItIsVerified`.
 
 **Cost.** A list of up to 64 ranges in each page. Beyond that it also spares archived pages between lost ones. A reader that meets such a page needs every storage node's answer again.
-A page that returns without packs raises no alarm. Losses that an earlier release accepted are not listed: see [1241](1241-a-loss-that-an-earlier-release-accepted.md).
+A page that returns without packs raises no alarm. For losses that an earlier release accepted, see [1241](1241-a-loss-that-an-earlier-release-accepted.md).

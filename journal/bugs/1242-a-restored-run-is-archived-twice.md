@@ -1,6 +1,6 @@
 # After a restore, a run is archived twice
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying backups.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** The restored log knows of no archived volume, so the command takes the whole run for volume 1. What the archivers' volume 1 lacks becomes its supplement.
 
-**Fix.** Not tried. The command could follow the volumes that the log lists, as it does for a run that is archived in part.
+**Fix.** The command writes the volumes that the log lists, as it did for a run that is archived in part. So it and the archivers cut a run alike, whichever comes first.
+Just after a stop the last volume is not closed yet, which would have left the old way open for a moment. The command waits for that.
 
-**Test.** `test_a_restored_run_is_not_archived_twice` is expected to fail.
+**Cost.** Such a run has several volumes, where it had one. Folders that have records twice already stay as they are.
+
+**Test.** `test_a_restored_run_is_not_archived_twice`.

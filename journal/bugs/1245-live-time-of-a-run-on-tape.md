@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Run 2's first page stays for run 1's sake. So the run was found, and the count went on past its freed end.
 
-**Fix.** A run in a freed stretch is refused unless a folder has a volume of it.
+**Fix.** An archived run with freed pages at or after its start is refused unless a folder has a volume of it.
 
 **Test.** `test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before`.
 

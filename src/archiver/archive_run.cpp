@@ -1,11 +1,14 @@
 #include "archiver/archive_run.h"
 
+#include <thread>
+
 #include "archive/archive_folder.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "core/wording.h"
 #include "export/last_look.h"
 #include "log/archive_places.h"
+#include "log/hole.h"
 #include "log/volumes.h"
 #include "logbook/logbook_calls.h"
 #include "output/text.h"
@@ -17,6 +20,7 @@ namespace fs = std::filesystem;
 
 /// The first whose pages and commands can say where a run was archived.
 constexpr FormatVersion archiving_version = 4;
+constexpr Duration look_for_closing_every = 100ms;
 
 bool is_archived_in_part(const LogState& state, RunNumber run) {
   return state.volumes.archived.overlaps(volumes_of(run));
@@ -319,6 +323,19 @@ Result<> renew_marks(const ArchiveOptions& options, const LogState& state) {
   return {};
 }
 
+/// The leader closes a run's last volume a commit or two after its stop.
+Result<Head> head_once_closed(const Config& config, Client& client, RunNumber run) {
+  for (Duration waited{}; waited < Client::default_patience; waited += look_for_closing_every) {
+    Result<Head> head = client.head();
+    if (!head || config.archive.is_on() || !has_stopped(head->state, run) ||
+        !open_dumps_of(head->state, run).empty() || is_closed(head->state, run)) {
+      return head;
+    }
+    std::this_thread::sleep_for(look_for_closing_every);
+  }
+  return failure("its last volume is not closed yet; see `pluck status`, and repeat this");
+}
+
 Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Client& client, const Head& head,
                               const RunInfo& run) {
   PLUCK_TRY(check_can_archive(head, run));
@@ -333,7 +350,7 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
   const auto lock = RunLock::take(*marked, run.number, options.on_note);
   PLUCK_TRY(lock);
   // Whoever held the lock may have freed the run.
-  const Result<Head> now = client.head();
+  const Result<Head> now = head_once_closed(config, client, run.number);
   PLUCK_TRY(now);
   if (!now->state.lineage.includes(run.position())) {
     return failure(
