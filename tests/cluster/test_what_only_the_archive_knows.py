@@ -126,25 +126,29 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
 def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):  # noqa: F811
     with installed(last_release()):  # Its command takes all of a run that waits for volume 1.
         cluster, pair = archiving(SHORT_VOLUMES)
+        cluster.stop_run()
+        (obstacle := pair[0] / "run-000002").touch()
+        cluster.start_run()
+        save(cluster, "key", 1)
+        log = cluster.folder("logs") / "archiver-0.log"
+        eventually(lambda: "volume 1 of run 2 is not" in log.read_text(), "a try at the closed volume")
         cluster.kill("archiver-0")
-        for cuts in (1, 2, 3):
-            save(cluster, f"key{cuts}-", 1)
-            eventually(lambda cuts=cuts: cluster.status()["archive"]["waiting_volumes"] >= cuts, "a cut")
+        obstacle.unlink()
         backups = {name: back_up(cluster, name) for name in STORAGE}
         cluster.stop_run()
-        archive(cluster, pair, "-c", cluster.other_file(settings={}), expect=1)
-        assert finished_volumes(pair[0])
+        archive(cluster, pair, "-c", cluster.other_file(settings={}), run=2, expect=1)
+        assert finished_volumes(pair[0], 2)
         cluster.down()
     cluster.reconfigure(settings={})
     put_all_in_place(cluster, backups)
     start_in_doubt(cluster)
     salvage(cluster)
-    assert "a history that was given up" in archive(cluster, pair, "--accept-losses", expect=1).stderr
+    assert "a history that was given up" in archive(cluster, pair, "--accept-losses", run=2, expect=1).stderr
     for folder in pair:
-        (folder / "run-000001").rename(cluster.root / f"abandoned-{folder.name}")
-    archive(cluster, pair, "--accept-losses")
-    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
-    assert [record["complete"] for record in cluster.objects("get", "--run", 1, "1-3")] == [True] * 3
+        (folder / "run-000002").rename(cluster.root / f"abandoned-{folder.name}")
+    archive(cluster, pair, "--accept-losses", run=2)
+    eventually(lambda: not blobs.packs(cluster, 2), "the packs to go")
+    assert [record["complete"] for record in cluster.objects("get", "--run", 2, 1)] == [True]
 
 
 def retry_after_a_restart(cluster, line):
