@@ -6,11 +6,13 @@ Status: fixed
 
 **How it showed.** Another program had filled one of three data disks, and another data host was cut off for 18 s. All 30 accepted triggers were saved without samples that the host still held, "since the disks were full". Decisions stayed `busy` all the same.
 
-**Cause.** `WriteOffs` took any lack of room for room that the wait holds.
+The same finder then had 31 of 31 given up on nearly empty disks, because one large trigger was refused, once.
 
-**Fix.** Each storage node says what room it would have if it held nothing. Samples are written off for room only if the nodes that answer could then save something.
+**Cause.** `WriteOffs` went by the cause of dead time, which is a guess for live time and no evidence. It showed neither that the wait held the room, nor that other data was being lost.
+
+**Fix.** Each storage node says what room it would have if it held nothing. Samples are written off for room only if the nodes that answer could then save something. And the disks must be full, or have refused all that came over 5 s.
 To count the absent node at its last known room was rejected on paper: if that host is dead for good, the two others could fill up and nothing would ever end the wait.
 
-**Cost.** Eight more bytes in each storage node's state, in version 5 of the protocol. The evidence is an upper bound, so a write-off can still free less than is needed where Pluck itself holds more of the full disk than its reserve.
+**Cost.** Where small triggers would still fit but none come, large ones are refused for 10 s before a write-off, not 5. Eight more bytes in each storage node's state, in version 5 of the protocol. The evidence is an upper bound, so a write-off can still free less than is needed where Pluck itself holds more of the full disk than its reserve.
 
-**Test.** `AbsentReadouts.AreNotWrittenOffForRoomThatAnotherProgramHasTaken`, with a mutation.
+**Test.** `AbsentReadouts.AreNotWrittenOffForRoomThatAnotherProgramHasTaken` and `AreWrittenOffForLargeTriggersOnlyOnceTheseKeepBeingRefused`, each with a mutation.

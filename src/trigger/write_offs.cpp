@@ -78,7 +78,7 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
                                                                      parts_.dumps.bytes_for_awaited();
   // Nor what other programs have taken, or what is on the disks of nodes that are away.
   const bool lacks_room = !is_only_set_aside && is_all_freed &&
-                          parts_.admission.busy_everywhere() == DeadCause::storage &&
+                          parts_.admission.keeps_refusing_for_room(longest_shortage) &&
                           context_.blobs.free_bytes_if_emptied() > least_free_bytes;
   const bool is_short =
       state.phase == RunPhase::running && (lacks_room || parts_.admission.is_crowded_by_parked());

@@ -74,6 +74,7 @@ class Admission {
     bool is_modest;
   };
   std::optional<DeadCause> busy_everywhere(Asker asker = {}) const;
+  bool keeps_refusing_for_room(Duration length) const { return disks_.keeps_refusing(length); }
   bool is_busy(ModuleId module, Asker asker = {}) const;
   /// Whether places are short, and the triggers that wait for unreachable nodes have half of them.
   bool is_crowded_by_parked() const;

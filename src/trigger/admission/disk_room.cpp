@@ -27,6 +27,7 @@ DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_int
       overhead_(context.config, job_interval) {}
 
 void DiskRoom::add(const Trigger& trigger) {
+  refusing_since_ = never;
   samples_[trigger.cohort] += samples_of(trigger);
   last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size() +
                       trigger.decision_bytes;
@@ -115,6 +116,7 @@ bool DiskRoom::admit(uint64_t bytes) {
   }
   refused_bytes_ = std::min(bytes, refused_bytes_.value_or(bytes));
   refused_at_ = context_.world.now();
+  refusing_since_ = std::min(refusing_since_, refused_at_);
   return false;
 }
 
@@ -177,6 +179,7 @@ void DiskRoom::review(bool run_is_open) {
   review_claim();
   if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
     refused_bytes_.reset();
+    refusing_since_ = never;
   }
 }
 

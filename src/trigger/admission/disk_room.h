@@ -55,6 +55,10 @@ class DiskRoom {
   bool is_full() const { return !has_room_for(least_free_bytes / copies); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.
   bool refuses_all_that_come() const;
+  /// Whether it is full, or has also refused all that came over this long. One refusal shows no such thing.
+  bool keeps_refusing(Duration length) const {
+    return is_full() || (refuses_all_that_come() && refusing_since_ <= refused_at_ - length);
+  }
   /// Whether a record that was refused still does not fit.
   bool refuses_large() const { return refused_bytes_ || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.
@@ -105,6 +109,7 @@ class DiskRoom {
   uint64_t last_taken_bytes_ = 0;
   std::optional<uint64_t> refused_bytes_;  ///< The smallest record that was refused, until it fits.
   Instant refused_at_;
+  Instant refusing_since_ = never;  ///< The first refusal since a trigger was taken, or the refused fitted.
 };
 
 }  // namespace pluck

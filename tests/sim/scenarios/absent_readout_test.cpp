@@ -311,6 +311,21 @@ TEST_P(AbsentReadouts, AreNotWrittenOffForRoomThatAnotherProgramHasTaken) {
   expect_complete_once_it_is_back(trial, promised);
 }
 
+TEST_P(AbsentReadouts, AreWrittenOffForLargeTriggersOnlyOnceTheseKeepBeingRefused) {
+  Config config = with_archive(tight_config(2), 10min);
+  config.hold = 6s;
+  Trial& trial = begin(config);
+  const auto large = [this] { return decision(AllModules{}, 1s, 2500ms); };
+  const Attempt& promised = accepted(trial.submit(large()));
+  cut_off(trial);
+  trial.run_for(5s);
+  EXPECT_EQ(answered(trial.submit(large())).refusal, RefusalReason::busy);
+  trial.run_for(8s);
+  EXPECT_TRUE(promised.is_open());
+  EXPECT_EQ(answered(trial.submit(large())).refusal, RefusalReason::busy);
+  EXPECT_EQ(answered(promised, 10s).complete, false);
+}
+
 TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
   Config config = small_config();
   config.buffer = 6s;
