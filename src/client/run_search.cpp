@@ -91,6 +91,20 @@ bool may_gain_match(const RunSummary& run, const RecordQuery& query) {
          query.may_match(RangeSet<DetectorTime>{{{*run.started_at - furthest_window, DetectorTime::max()}}});
 }
 
+/// What a salvage has cut off a run is in no catalog. It was taken before the next run began.
+bool may_have_lost_match(const RunSummary& run, std::span<const RunSummary> all, const RecordQuery& query) {
+  if (!run.is_cut_short) {
+    return false;
+  }
+  const auto next = std::ranges::find_if(all, [&](const RunSummary& other) {
+    return other.run > run.run && other.origin == run.origin && other.started_at;
+  });
+  return query.may_match(RangeSet<DetectorTime>{
+      {{run.started_at.value_or(DetectorTime{}) - furthest_window,
+        next == all.end() ? DetectorTime::max()
+                          : std::max(next->started_at, run.started_at).value() + furthest_window}}});
+}
+
 /// Also if the run cannot be read well enough to tell.
 bool has_match(Reader& reader, RunNumber number, RecordQuery query) {
   query.with_packs = false;
@@ -143,7 +157,7 @@ Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery&
         runs.insert(each);
       }
     }
-    if (may_gain_match(run, query) ||
+    if (may_gain_match(run, query) || may_have_lost_match(run, *all, query) ||
         (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query))) {
       runs.insert(run.run);
     }

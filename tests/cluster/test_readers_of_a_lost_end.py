@@ -37,6 +37,7 @@ def test_readers_neither_wait_in_vain_nor_deny_a_decision(running):
     assert (done.stdout, done.stderr) == ("kept0\n", "")
     cluster.kill("storage-2")
     save(cluster, "lost", 1)
+    lost_at = cluster.objects("list", "--run", 1, 2)[0]["t"]
     cluster.kill_everything()
     cluster.wipe(*TWO)
     start_in_doubt(cluster)
@@ -53,6 +54,13 @@ def test_readers_neither_wait_in_vain_nor_deny_a_decision(running):
     cluster.wait_until_healthy()
     done = run_python(cluster, READER)
     assert done.stdout == "kept0\n" and "PluckError" in done.stderr
+
+    assert "was lost" in cluster.pluck("list", "--at", lost_at).stderr
+    for query in (f"at={lost_at}", "key='lost0'"):
+        search = f"import pluck\nlist(pluck.Cluster().records(None, pluck.Query({query})))"
+        assert "has lost data" in run_python(cluster, search).stderr
+    done = run_python(cluster, search.replace(query, f"at={lost_at - 7200 * SECOND}"))
+    assert done.returncode == 0, done.stderr
 
 
 @pytest.mark.parametrize("has_stopped", [False, True])
