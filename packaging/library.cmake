@@ -1,7 +1,7 @@
 # The C++ library for other projects: find_package(Pluck) gives Pluck::client and Pluck::ring.
 include(CMakePackageConfigHelpers)
 
-set(public_parts archive blob client config core format log net recall records ring)
+set(public_parts archive blob client config core format log logbook net recall records ring)
 
 # Other projects include <pluck/core/config.h>, which cannot be mistaken for a header of their own.
 set(include_dir ${PROJECT_BINARY_DIR}/include)

@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** The two tests of the history in `test_the_books_are_kept_as_the_manual_says.py`.
 
-A library's `stop_run()` with no run open is still not entered. The leader cannot tell it from the one that each `pluck down` sends.
+A library's `stop_run()` with no run open followed in [1208](1208-what-four-fixes-leave.md).

@@ -7,7 +7,6 @@
 #include "cli/command_line.h"
 #include "client/client.h"
 #include "log/dumps.h"
-#include "logbook/logbook_calls.h"
 #include "output/awaited_readouts.h"
 
 namespace pluck {
@@ -57,10 +56,6 @@ Result<> stop(const Config& config, const std::unique_ptr<Client>& client) {
   }
   PLUCK_TRY(stop_run(config, *client));
   const Head after = client->head().value_or(*before);
-  // The leader enters no such stop, since every `pluck down` sends one.
-  if (before->state.phase == RunPhase::stopped && after.state.run == before->state.run) {
-    enter_command(config, "run stop: nothing changed, since no run was open");
-  }
   if (const std::optional<std::string> draining = describe_draining(after.state)) {
     spdlog::warn(*draining);
   }

@@ -1,1 +1,1 @@
-pluck_library(client pluck_config pluck_recall pluck_records)
+pluck_library(client pluck_config pluck_logbook pluck_recall pluck_records)

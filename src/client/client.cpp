@@ -9,6 +9,7 @@
 #include "log/reserve.h"
 #include "log/run_comment.h"
 #include "log/volumes.h"
+#include "logbook/logbook_calls.h"
 #include "net/address_book.h"
 
 namespace pluck {
@@ -312,6 +313,10 @@ Result<> Client::set_phase(RunPhase phase) {
     const Result<Result<>> answer = await_answer(SetPhase{before->state.run, phase});
     PLUCK_TRY(answer);
     if (answer->has_value()) {
+      // The leader enters no such stop, since every `pluck down` sends one.
+      if (phase == RunPhase::stopped && before->state.phase == RunPhase::stopped) {
+        enter_command(config_, "run stop: nothing changed, since no run was open");
+      }
       return {};
     }
     Result<Head> after = head();

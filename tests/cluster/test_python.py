@@ -13,7 +13,7 @@ import pytest
 
 from checker.detector import MS, SECOND, US, Detector
 from harness.cluster import BINARY
-from harness.waiting import PATIENCE_S, now
+from harness.waiting import PATIENCE_S, eventually, now
 
 PACKAGE_PATH = BINARY.parent / "python"
 
@@ -283,3 +283,18 @@ def test_an_iterable_is_opened_once_and_its_errors_pass(cluster, pluck):
         client.records(1, pluck.Query(triggers=Unreadable()))
     with pytest.raises(TypeError, match="triggers must be a list, not int"):
         client.records(1, pluck.Query(triggers=2))
+
+
+def test_the_history_has_each_stop_that_found_no_open_run_once(cluster, pluck):
+    def needless_stops():
+        return sum(
+            entry["times"] for entry in cluster.objects("history") if "nothing changed" in entry["text"]
+        )
+
+    client = pluck.Cluster(cluster.config)
+    client.stop_run()
+    assert needless_stops() == 0
+    client.stop_run()
+    assert eventually(needless_stops, "the library's entry") == 1
+    cluster.pluck("run", "stop")
+    assert eventually(lambda: needless_stops() - 1, "the command's entry") == 1
