@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import h5py
+import pytest
 
 from harness import archives, blobs
 from harness.client import decision
@@ -13,8 +14,9 @@ from harness.cluster import BINARY
 from harness.file_server import FileServer, HidingServer, read_first
 from harness.freeing import wait_until_freed
 from harness.histories import SMALL, save
+from harness.known_bugs import known_bug, open_bug
 from harness.processes import is_alive
-from harness.waiting import eventually
+from harness.waiting import eventually, within
 from test_archivers import SHORT_VOLUMES
 
 
@@ -46,6 +48,29 @@ def test_a_python_reader_can_end_while_its_folder_hangs(running, cleanup):
         eventually(server.has_requests, "the reader to hang")
         reader.terminate()
         reader.communicate(timeout=cluster.allow(10))
+
+
+@pytest.mark.parametrize(
+    "finds_pluck", [True, pytest.param(False, marks=open_bug(1208, "without `pluck` it reads by itself"))]
+)
+def test_a_cpp_reader_can_end_while_its_folders_hang(running, cleanup, finds_pluck):
+    cluster = with_a_stopped_run(running)
+    servers = [FileServer(cluster.root / name, cleanup) for name in "ab"]
+    archives.archive(cluster, archives.folders(cluster))
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to be freed")
+    command = [BINARY.with_name("piped_status"), cluster.config]
+    env = {"PATH": BINARY.parent if finds_pluck else cluster.root}
+    with servers[0].hanging(), servers[1].hanging():
+        reader = subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+        reader.stdin.write(b"\n" * 1000)
+        reader.stdin.close()
+        hangs = FileServer.has_requests if finds_pluck else lambda server: server.holds_up(reader.pid)
+        eventually(lambda: any(map(hangs, servers)), "the reader to hang")
+        reader.kill()
+        has_ended = within(cluster.allow(10 if finds_pluck else 2), lambda: reader.poll() is not None)
+    reader.wait()
+    with known_bug():
+        assert has_ended
 
 
 def test_the_archive_command_can_end_in_a_folder_that_begins_to_hang(running, cleanup):

@@ -10,8 +10,9 @@ from checker.detector import SECOND, Detector
 from harness.client import decision
 from harness.cluster import BINARY
 from harness.histories import SMALL
+from harness.known_bugs import known_bug, open_bug
 from harness.processes import is_server
-from harness.waiting import PATIENCE_S, eventually
+from harness.waiting import PATIENCE_S, eventually, within
 from test_python import PACKAGE_PATH
 
 
@@ -50,6 +51,16 @@ def test_submit_names_a_line_that_lay_too_far_ahead_in_its_stream(running):
     submit, _ = pipe_a_due_line_behind(running(**SMALL), 190, 20 * SECOND)
     errors = submit.communicate(timeout=20 + PATIENCE_S)[1].decode()
     assert submit.returncode == 2 and "line 191 is sent late" in errors
+
+
+@pytest.mark.heavy
+@open_bug(1208, "a piped line behind 256 MiB of waiting ones is late")
+def test_a_piped_line_is_not_held_up_by_270_mb_that_are_due_later(running):
+    cluster = running(detector=Detector(modules=2, buffer_s=60))
+    _, events = pipe_a_due_line_behind(cluster, 190, 600 * SECOND)
+    saved = within(cluster.allow(10), lambda: '"saved"' in events.read_text())
+    with known_bug():
+        assert saved
 
 
 def test_a_cpp_clients_status_outlives_another_number_of_builders(running):

@@ -12,8 +12,9 @@ from checker.detector import SECOND, Detector
 from harness import processes
 from harness.client import decision
 from harness.histories import wait_for_the_notes
+from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
-from harness.waiting import PATIENCE_S, eventually, now
+from harness.waiting import PATIENCE_S, eventually, now, within
 from test_separate_machines import machine
 
 SERVERS = {host: THREE_SERVERS[host] for host in "abc"}
@@ -235,6 +236,28 @@ def test_without_a_run_that_takes_triggers_hosts_take_the_edit_in_any_order(conf
     early.send_signal(signal.SIGCONT)
     early.communicate(timeout=PATIENCE_S)
     machines.assert_all_work_together(with_the_file=True)
+
+
+@open_bug(1208, "two data hosts that both missed an edit in a run wait for each other")
+def test_two_readout_hosts_that_lost_power_in_a_run_take_the_edit(configured):
+    machines = Machines(configured, isolated=False)
+    cluster = machines.cluster
+    cluster.start_run()
+    wait_for_the_notes(cluster)
+    for host in ("early", "late"):
+        processes.kill(machines.pids_with(bytes(machines.files[host].parent) + b"/"))
+    machines.run(SERVERS, "down", "--force", "--timeout", 2)
+    machines.edit()
+    for hosts in (SERVERS, ["early", "late"]):
+        machines.run(hosts, "up", "--detach")
+
+    def all_answer():
+        statuses = cluster.objects("status", "-c", machines.files["a"], expect=None)
+        return any(status["leader"] and not status["not_answering"] for status in statuses)
+
+    work_together = within(cluster.allow(8), all_answer)
+    with known_bug():
+        assert work_together
 
 
 def test_a_server_that_lost_power_in_a_run_takes_the_edit_only_after_the_readout_host(configured):

@@ -45,6 +45,11 @@ class FileServer(FuseView):
     def has_requests(self):
         return bool(self._unanswered)
 
+    def holds_up(self, pid):
+        """Whether one of those requests is from a thread of that very process."""
+        threads = (struct.unpack_from("<32xI", request)[0] for request in self._unanswered or [])
+        return any(os.path.exists(f"/proc/{pid}/task/{thread}") for thread in threads)
+
     def _handle(self, request):
         with self._lock, contextlib.suppress(FileNotFoundError):  # Nobody waits for that answer any more.
             if self._unanswered is None:
