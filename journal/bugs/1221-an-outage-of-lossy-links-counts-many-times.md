@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** Frames that are missing whole no longer count against the search, and a list that would be too long keeps its gaps of 10 ms or more. The leader places those, and adds up only the rest.
 
 **Test.** `LinkWatch.AnOutageIsPlacedAmongAnyNumberOfLostPackets`.
-The finder's script has not confirmed the fix. In two runs on a heavily overloaded machine it still found early stretches, but none of the 14 records in them was complete, so the links may truly have been out.
+The finder's script passed twice on three cores of a busy machine: none of 16 dead stretches began early, and live time was 89%.
+In two earlier runs on a heavily overloaded one it still found early stretches, but none of the 14 records in them was complete, so the links may truly have been out.
 
 **Cost.** After an outage, a node looks once at the stamp of each frame that it missed. That was not timed.

@@ -6,6 +6,7 @@
 
 #include "cli/read_options.h"
 #include "cli/reading.h"
+#include "client/archived_losses.h"
 #include "client/known_losses.h"
 #include "core/wording.h"
 #include "output/record_json.h"
@@ -108,10 +109,12 @@ Result<> list(const Source& source, const ListOptions& options) {
   const Result<std::optional<std::string>> losses = find_known_losses(**client);
   PLUCK_TRY(losses);
   RecordQuery search = *query;
-  search.incomplete = search.incomplete && !*losses;  // The log does not tell which runs have lost packs.
-  return options.for_each_run(**client, search, [&](const RunInfo& run) {
-    return *losses && !run.released ? read_checked_records(**client, run, *query, print)
-                                    : (*client)->read_records(run, *query, print);
+  search.incomplete = false;  // The log does not tell which runs have lost packs.
+  return options.for_each_run(**client, search, [&](const RunInfo& run) -> Result<> {
+    const Result<bool> may_lack = run.released ? false : *losses ? true : was_archived_damaged(**client, run);
+    PLUCK_TRY(may_lack);
+    return *may_lack ? read_checked_records(**client, run, *query, print)
+                     : (*client)->read_records(run, *query, print);
   });
 }
 

@@ -119,7 +119,23 @@ void LossWatch::publish(const LossAudit::Findings& findings, const Head& head, b
   for (const auto& [volume, count] : findings.packs) {
     findings_.packs[volume] = std::max(findings_.packs[volume], count);
   }
+  for (const auto& [volume, triggers] : findings.records) {
+    findings_.records[volume].add(triggers);
+  }
   findings_.excuse(state);
+  LostRecords next{.audited = audited_, .replaces = is_whole || (records_ && records_->replaces)};
+  for (const auto& [volume, triggers] : findings_.records) {
+    next.triggers.add(triggers);
+  }
+  if (!records_ || records_->triggers != next.triggers || records_->replaces != next.replaces ||
+      records_->audited.era != audited_.era) {
+    records_ = std::make_shared<LostRecords>(std::move(next));
+  }
+}
+
+std::shared_ptr<const LostRecords> LossWatch::records() const {
+  const std::lock_guard lock(mutex_);
+  return records_;
 }
 
 std::vector<std::string> LossWatch::alarms() const {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "format/lost_records_message.h"
 #include "verify/loss_audit.h"
 
 namespace pluck {
@@ -25,6 +26,8 @@ class LossWatch {
   void add(const ClusterStatus& status);
   /// What is lost, in plain words, or nothing.
   std::vector<std::string> alarms() const;
+  /// Those that the findings name. It is another object whenever they have changed, and null at first.
+  std::shared_ptr<const LostRecords> records() const;
 
  private:
   void watch(const std::stop_token& stop);
@@ -37,11 +40,12 @@ class LossWatch {
   RangeSet<RunNumber> last_released_;
   std::optional<Lineage> history_;  ///< As a leader last told it.
 
-  mutable std::mutex mutex_;  ///< Guards the three members after changed_.
+  mutable std::mutex mutex_;  ///< Guards the four members after changed_.
   std::condition_variable_any changed_;
   bool is_due_ = false;
   LossAudit::Findings findings_;
   LogPosition audited_;  ///< The head that led to the latest of them.
+  std::shared_ptr<const LostRecords> records_;
   std::jthread thread_;
 };
 

@@ -41,6 +41,8 @@ Monitor::Monitor(SocketWorld& world, const Config& config, LogbookKeeper& keeper
 
 void Monitor::on_open(Peer peer) {
   if (peer < first_accepted_peer && !trade_.owns(peer)) {
+    told_.erase(peer);
+    tell_lost_records();
     poll_.on_open(peer);
   }
 }
@@ -55,8 +57,11 @@ bool Monitor::on_message(Peer peer, const Message& message) {
   if (peer < first_accepted_peer) {
     return trade_.owns(peer) ? trade_.on_message(peer, message) : poll_.on_message(peer, message);
   }
-  return dispatch<AskReport>(message,
-                             [&](AskReport /*ask*/) { world_.send(peer, report(trends_.recent())); });
+  return dispatch<AskReport>(message, [&](AskReport /*ask*/) {
+    const Report own = report(trends_.recent());
+    tell_lost_records();  // So that whoever has seen the alarm may retry.
+    world_.send(peer, own);
+  });
 }
 
 Report Monitor::report(const Activity& recent) const {
@@ -99,6 +104,23 @@ std::vector<Alarm> Monitor::alarms_with(const Activity& recent) {
   return find_alarms(status_.value(), config_);
 }
 
+void Monitor::tell_lost_records() {
+  const std::shared_ptr<const LostRecords> lost = losses_.records();
+  for (const Node& node : config_.nodes_of(Role::trigger)) {
+    const Peer peer = peer_of(node);
+    if (!world_.is_open(peer) || world_.version_of(peer) < LostRecords::added_in ||
+        std::exchange(told_[peer], lost) == lost) {
+      continue;
+    }
+    std::span rest(lost->triggers.ranges);
+    for (bool is_first = true; is_first || !rest.empty(); is_first = false) {
+      const std::span part = rest.first(std::min(rest.size(), LostRecords::most_ranges));
+      rest = rest.subspan(part.size());
+      world_.send(peer, LostRecords{lost->audited, {{part.begin(), part.end()}}, lost->replaces && is_first});
+    }
+  }
+}
+
 void Monitor::finish_poll() {
   status_ = poll_.result();
   status_->refusal = world_.refusal();
@@ -110,6 +132,7 @@ void Monitor::finish_poll() {
     trends_.add(polled_at_, *status_);
   }
   losses_.add(*status_);
+  tell_lost_records();
   if (aftermath_.symptoms().any()) {
     aftermath_.follow(world_.now(), alarms_with(trends_.latest()));
   }

@@ -34,6 +34,7 @@ class Monitor final : public Machine {
   std::vector<Alarm> alarms_with(const Activity& recent);
   std::optional<Report>& own_report();
   void finish_poll();
+  void tell_lost_records();
 
   SocketWorld& world_;
   const Config& config_;
@@ -49,6 +50,7 @@ class Monitor final : public Machine {
   std::optional<ClusterStatus> status_;
   Trends trends_;
   LossWatch losses_;
+  std::map<Peer, std::shared_ptr<const LostRecords>> told_;  ///< Over the present connections.
   Aftermath aftermath_;
   Logbook& book_;
   AlarmRecorder recorder_;

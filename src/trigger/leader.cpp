@@ -164,7 +164,9 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
   Trigger* trigger = unsaved_.find(known.trigger);
   if (trigger == nullptr) {
     if (!dumps_.answer_retry(waiter, known.trigger)) {
-      inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0);
+      const bool has_lost_pack = lost_ != nullptr && lost_->triggers.contains(known.trigger) &&
+                                 log_.committed_state().lineage.includes(lost_->audited);
+      inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0 && !has_lost_pack);
     }
     return;
   }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "format/lost_records_message.h"
 #include "trigger/admission/admission.h"
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/admission/departures.h"
@@ -57,6 +58,8 @@ class Leader {
     left_packs_.on_list(builder, std::move(list));
   }
   void on_client_lost(Peer peer);
+  /// All that the monitor has told. It must outlive the leader.
+  void heed(const LostRecords& lost) { lost_ = &lost; }
   const Shards& shards() const { return shards_; }
   Inbox& inbox() { return inbox_; }
   DrainWatch& drains() { return drains_; }
@@ -134,6 +137,7 @@ class Leader {
   WriteOffs write_offs_{context_, {log_, promises_, admission_, records_.parked(), dumps_}};
   WrongClockLog wrong_clock_log_{log_};
 
+  const LostRecords* lost_ = nullptr;
   bool serving_ = false;
   bool has_more_to_do_ = false;
   Instant serving_since_;

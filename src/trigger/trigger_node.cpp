@@ -132,6 +132,7 @@ class TriggerNode : public Machine {
     }
     if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour, Probe,
                  AskHandover>(message, [&](auto body) { answer(peer, body); }) ||
+        dispatch<LostRecords>(message, [&](LostRecords told) { lost_.take(std::move(told)); }) ||
         dispatch<Echo>(message, [&](Echo echo) { context_.world.send(peer, echo, {&message.payload, 1}); })) {
       return true;
     }
@@ -195,6 +196,7 @@ class TriggerNode : public Machine {
         blobs_->doubt_if_unheard(node);
       }
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
+      leader_->heed(lost_);
     }
   }
 
@@ -325,6 +327,9 @@ class TriggerNode : public Machine {
     if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
     }
+    if (!lost_.triggers.empty() && now.state && now.state->lineage.includes(lost_.audited)) {
+      report.metrics.push_back({"has_heard_of_loss", 1});
+    }
     if (now.leading) {
       report.metrics.push_back({"notes_behind", static_cast<double>(notes_.behind())});
     }
@@ -372,6 +377,7 @@ class TriggerNode : public Machine {
   Instant took_office_at_;
   Instant started_at_ = context_.world.now();
   StepMeter step_meter_;
+  LostRecords lost_;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;

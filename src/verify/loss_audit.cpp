@@ -32,7 +32,9 @@ RangeSet<RunNumber> LossAudit::Findings::runs() const {
 void LossAudit::Findings::excuse(const LogState& state) {
   pages = pages - state.archived_pages;
   runs_of_pages = pages.empty() ? RangeSet<RunNumber>() : runs_of_pages - state.released;
-  std::erase_if(packs, [&](const auto& entry) { return is_meant_to_be_gone(state, entry.first); });
+  const auto is_excused = [&](const auto& entry) { return is_meant_to_be_gone(state, entry.first); };
+  std::erase_if(packs, is_excused);
+  std::erase_if(records, is_excused);
 }
 
 LossAudit::LossAudit(BlobSource& blobs, const Head& head)
@@ -137,11 +139,18 @@ void LossAudit::take(const Page& page) {
     }
   }
   for (auto& [volume, records] : by_volume) {
-    body->saved = std::move(records);
-    for (const uint32_t place : body->packs_of(run_of(volume))) {
+    const auto entries = std::make_shared<const Entries>(
+        Entries{volume, {.packs = body->packs, .saved = std::move(records), .pack_lists = body->pack_lists}});
+    for (const uint32_t place : entries->body.packs_of(run_of(volume))) {
       const BlobRef& pack = body->packs[place].blob;
-      if (seen_.insert(pack.id).second && !seen_earlier_.contains(pack.id)) {
+      const bool is_new = seen_.insert(pack.id).second && !seen_earlier_.contains(pack.id);
+      if (is_new) {
         unchecked_.emplace_back(pack, volume);
+      }
+      if (is_new || naming_.contains(pack.id)) {
+        naming_[pack.id].push_back(entries);
+      } else if (lost_.contains(pack.id)) {
+        note_records_of(pack.id, *entries);
       }
     }
   }
@@ -153,9 +162,9 @@ void LossAudit::check(const BlobRef& pack, VolumeId volume) {
   blobs_.get(pack, {{0, 0}, [](const Bytes& /*nothing*/) { return true; }},
              lifetime_.guard([this, pack, volume](const Result<Bytes>& found) {
                --checking_;
-               if (is_lost(found)) {
-                 ++findings_.packs[volume];
-               } else if (!found) {
+               if (found || is_lost(found)) {
+                 end_check(pack.id, volume, !found);
+               } else {
                  is_conclusive_ = false;
                  check_nodes_alone(pack, volume);
                }
@@ -165,12 +174,40 @@ void LossAudit::check(const BlobRef& pack, VolumeId volume) {
 /// An archive folder that cannot be read must not hide that no storage node has the pack.
 void LossAudit::check_nodes_alone(const BlobRef& pack, VolumeId volume) {
   ++checking_;
-  blobs_.check_copies(pack, 1s, lifetime_.guard([this, volume](const BlobSource::Copies& copies) {
+  blobs_.check_copies(pack, 1s, lifetime_.guard([this, pack, volume](const BlobSource::Copies& copies) {
     --checking_;
-    if (copies.good.empty() && copies.unheard.empty()) {
-      ++findings_.packs[volume];
-    }
+    end_check(pack.id, volume, copies.good.empty() && copies.unheard.empty());
   }));
+}
+
+void LossAudit::end_check(BlobId pack, VolumeId volume, bool is_gone) {
+  const auto naming = naming_.extract(pack);
+  if (!is_gone) {
+    return;
+  }
+  ++findings_.packs[volume];
+  if (naming) {
+    lost_.insert(pack);
+    for (const std::shared_ptr<const Entries>& entries : naming.mapped()) {
+      note_records_of(pack, *entries);
+    }
+  }
+}
+
+void LossAudit::note_records_of(BlobId pack, const Entries& entries) {
+  const PageBody& body = entries.body;
+  const auto is_it = [&](uint32_t place) { return body.packs[place].blob.id == pack; };
+  std::vector<size_t> places_in_lists;
+  places_in_lists.reserve(body.pack_lists.size());
+  for (const std::vector<uint32_t>& list : body.pack_lists) {
+    places_in_lists.push_back(std::ranges::find_if(list, is_it) - list.begin());
+  }
+  const auto reaches_it = [&](ListPrefix prefix) { return places_in_lists[prefix.list] < prefix.packs; };
+  for (const Saved& saved : body.saved) {
+    if (std::ranges::any_of(saved.packs, is_it) || std::ranges::any_of(saved.lists, reaches_it)) {
+      findings_.records[entries.volume].add({saved.trigger, saved.trigger + 1});
+    }
+  }
 }
 
 }  // namespace pluck

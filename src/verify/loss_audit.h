@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -22,7 +23,8 @@ class LossAudit {
   struct Findings {
     RangeSet<PageNumber> pages;
     RangeSet<RunNumber> runs_of_pages;
-    std::map<VolumeId, uint64_t> packs;  ///< How many each volume has lost.
+    std::map<VolumeId, uint64_t> packs;               ///< How many each volume has lost.
+    std::map<VolumeId, RangeSet<TriggerId>> records;  ///< Those that name such a pack. Dumps name none.
 
     /// Those that have lost either.
     RangeSet<RunNumber> runs() const;
@@ -47,6 +49,12 @@ class LossAudit {
   bool is_conclusive() const { return is_conclusive_ && !scan_.error(); }
 
  private:
+  /// The entries of one page that belong to one volume.
+  struct Entries {
+    VolumeId volume;
+    PageBody body;
+  };
+
   RangeSet<RunNumber> unreleased_runs_in(const PageContents& pages) const;
   bool is_wanted(const PageContents& pages) const;
   void note_hole(const Hole& hole);
@@ -55,6 +63,8 @@ class LossAudit {
   void take(const Page& page);
   void check(const BlobRef& pack, VolumeId volume);
   void check_nodes_alone(const BlobRef& pack, VolumeId volume);
+  void end_check(BlobId pack, VolumeId volume, bool is_gone);
+  void note_records_of(BlobId pack, const Entries& entries);
 
   BlobSource& blobs_;
   LogState state_;
@@ -62,6 +72,9 @@ class LossAudit {
   RunNumber latest_run_;  ///< Of the last page that was read.
   absl::flat_hash_set<BlobId> seen_;
   absl::flat_hash_set<BlobId> seen_earlier_;
+  absl::flat_hash_set<BlobId> lost_;
+  /// By the packs that await their check, the entries that name them.
+  absl::flat_hash_map<BlobId, std::vector<std::shared_ptr<const Entries>>> naming_;
   std::deque<std::pair<BlobRef, VolumeId>> unchecked_;
   std::map<VolumeId, DumpBlobs> dumps_;
   size_t checking_ = 0;

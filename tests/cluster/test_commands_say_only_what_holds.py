@@ -9,7 +9,8 @@ import subprocess
 from checker.detector import SECOND, Detector
 from harness import archives
 from harness.client import decision
-from harness.histories import SMALL, TWO, save
+from harness.cluster import BINARY
+from harness.histories import SMALL, STORAGE, TWO, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 
@@ -20,7 +21,8 @@ def lose_a_pack(running):
     for n in range(3):
         decisions.append(decision(f"key{n}", modules="all"))
         assert cluster.results(decisions[-1]) == ["saved"]
-    archives.logged_packs(cluster)[1].destroy()
+    cluster.lost_pack = archives.logged_packs(cluster)[1]
+    cluster.lost_pack.destroy()
     assert not cluster.verifies(1)
     eventually(lambda: "data_lost" in cluster.status()["alarm_kinds"], "the alarm")
     return cluster, decisions
@@ -40,12 +42,57 @@ def test_list_tells_of_a_loss_that_the_cluster_knows(running):
     assert "run 1 is lost" in cluster.pluck("runs").stderr
 
 
-@open_bug(1083, "a retry does not hear of a loss that came after `saved`")
+def test_list_tells_of_a_loss_while_the_monitor_is_silent(running):
+    cluster, _ = lose_a_pack(running)
+    damaged = incomplete(cluster.objects("list"))
+    cluster.kill("monitor-0")
+    assert incomplete(cluster.objects("list")) == damaged != []
+
+
+def test_list_tells_of_a_loss_that_has_been_accepted(running):
+    cluster, _ = lose_a_pack(running)
+    damaged = incomplete(cluster.objects("list"))
+    cluster.stop_run()
+    archives.archive(cluster, pair := archives.folders(cluster), "--accept-losses")
+    eventually(lambda: "data_lost" not in cluster.status()["alarm_kinds"], "the alarm to end")
+    for source in ((), ("--archive", pair[0])):
+        listed = cluster.objects("list", *source)
+        assert len(listed) == 3 and incomplete(listed) == damaged != []
+        found = cluster.objects("list", *source, "--all-runs", "--incomplete")
+        assert [record["trigger"] for record in found] == damaged
+
+
+def retried(cluster, decisions):
+    return sorted(incomplete(outcome.last for outcome in cluster.submit(*decisions)))
+
+
 def test_a_retry_hears_of_a_loss_that_the_cluster_knows(running):
     cluster, decisions = lose_a_pack(running)
-    outcomes = cluster.submit(*decisions)
+    assert retried(cluster, decisions) == incomplete(cluster.objects("list")) != []
+
+
+def test_a_retry_hears_of_a_loss_from_new_trigger_nodes_and_no_longer_once_the_pack_is_back(running):
+    cluster, decisions = lose_a_pack(running)
+    damaged = incomplete(cluster.objects("list"))
+    cluster.kill(*cluster.names("trigger"))
+    cluster.start(*cluster.names("trigger"))
+    eventually(lambda: retried(cluster, decisions) == damaged, "the new leader to know")
+    cluster.kill(*STORAGE)
+    cluster.lost_pack.mend()
+    cluster.start(*STORAGE)
+    eventually(lambda: retried(cluster, decisions) == [], "the loss to be taken back")
+    assert cluster.verifies(1)
+
+
+@open_bug(1381, "readers of entries alone do not hear of a loss that came after `saved`")
+def test_a_library_tells_of_a_loss_that_the_cluster_knows(running, monkeypatch):
+    monkeypatch.syspath_prepend(BINARY.parent / "python")
+    import pluck
+
+    cluster, _ = lose_a_pack(running)
+    records = list(pluck.Cluster(cluster.config).records(1))
     with known_bug():
-        assert not all(outcome.last["complete"] for outcome in outcomes)
+        assert not all(record.complete for record in records)
 
 
 def test_apply_does_not_succeed_while_nothing_can_be_committed(running):

@@ -19,6 +19,7 @@
 #include "format/link_report.h"
 #include "format/link_trouble.h"
 #include "format/logbook_messages.h"
+#include "format/lost_records_message.h"
 #include "format/note.h"
 #include "format/original_messages.h"
 #include "format/own_refusals_message.h"
@@ -132,7 +133,7 @@ std::set<std::string> schemas(FormatVersion version) {
       TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
       AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
       NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
-      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld>(version);
+      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld, LostRecords>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.
