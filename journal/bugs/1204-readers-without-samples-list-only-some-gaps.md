@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `RecordScan` reads the manifests of such a dump before it returns it, so every reader has all gaps.
 
-**Cost.** Listing such a dump reads all its manifests, and fails if one is out of reach. Indexes that were written before keep the short list. So does the log of a released run, whose manifests are freed; its exports have all gaps.
+**Cost.** Listing such a dump reads all its manifests, and fails if one is out of reach. Indexes that were written before keep the short list. So does the log of a released run, whose manifests are freed; its exports have all gaps. [Bug 1361](1361-a-short-list-of-gaps-passes-for-whole.md) has readers say so.
 
 **Test.** `DumpTest.AScanGivesTheGapsThatOnlyTheManifestsList`.

@@ -7,6 +7,7 @@
 #include "client/archive.h"
 #include "client/run_search.h"
 #include "log/volumes.h"
+#include "records/dump_gap_search.h"
 
 namespace pluck {
 namespace {
@@ -218,6 +219,9 @@ Result<std::vector<Record>> RecordFollower::look_up_some(SavingOrder& order) {
   note_lack(check_whole(run_, losses));
   order.take(places.size());
   std::erase_if(records, [](const Record& record) { return !record.saved; });
+  for (const Record& record : records) {
+    note_lack(check_has_all_gaps(run_, record));
+  }
   return records;
 }
 

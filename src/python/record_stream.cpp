@@ -86,6 +86,10 @@ std::vector<StreamedRecord> RecordStream::next_batch() {
     note_lost_tail();
     or_raise(check_whole(run_, losses_));
     or_raise(Result<>(fits_));
+    or_raise(Result<>(has_all_gaps_));
+  }
+  for (const Record& record : batch) {
+    has_all_gaps_ = has_all_gaps_.and_then([&] { return check_has_all_gaps(run_, record); });
   }
   const ReadSamples read = [this](std::span<const Record> records, SampleSink& sink) {
     return samples_.read(run_, records, sink, losses_);

@@ -39,6 +39,7 @@ class RecordStream {
   BatchSamples samples_{*client_};
   Losses losses_;
   Result<> fits_;  ///< Of the first dump that was left out for its size.
+  Result<> has_all_gaps_;
 };
 
 /// The same for a RecordFollower.

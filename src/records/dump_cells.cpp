@@ -123,6 +123,7 @@ void DumpCells::name_packs(Pending& pending) {
     if (!manifest) {
       // It stands in for its packs, which are then as lost, or as far out of reach, as it is.
       record.packs.push_back({entry->blob, entry->blob.size, entry->blob.checksum});
+      pending.cell.lacks_manifest = true;
       if (!is_lost(manifest)) {
         pending.cell.out_of_reach = manifest.error();
       }

@@ -15,7 +15,8 @@ class DumpCells {
     std::shared_ptr<const Record> whole;
     bool is_first = false;  ///< Of `whole`, as is the next.
     bool is_last = false;
-    std::optional<Error> out_of_reach;  ///< Why a manifest of it cannot be read, unless that is lost.
+    bool lacks_manifest = false;
+    std::optional<Error> out_of_reach;  ///< Why it cannot be read, unless it is lost.
   };
 
   DumpCells(BlobSource& blobs, const Geometry& detector, uint64_t cache_bytes)

@@ -247,17 +247,19 @@ bool RecordScan::lacks_gaps(const Record& record) const {
 
 bool RecordScan::search_gaps() {
   Record& dump = held_.front();
-  std::optional<Result<std::vector<Gap>>> gaps =
+  std::optional<Result<DumpGapSearch::Found>> found =
       (gap_search_ ? *gap_search_ : gap_search_.emplace(blobs_, run_.settings.detector, dump)).poll();
-  if (!gaps) {
+  if (!found) {
     return false;
   }
   gap_search_.reset();
   has_all_gaps_ = dump.accepted.trigger;
-  if (*gaps) {
-    give_record(dump, std::move(**gaps), dump.dump);
+  if (*found) {
+    DumpEntry entry = *dump.dump;
+    entry.has_more_gaps = !(*found)->are_all;
+    give_record(dump, std::move((*found)->gaps), std::make_shared<const DumpEntry>(std::move(entry)));
   } else {
-    error_ = gaps->error();
+    error_ = found->error();
   }
   return true;
 }

@@ -330,6 +330,26 @@ TEST_F(DumpTest, AScanGivesTheGapsThatOnlyTheManifestsList) {
   const std::vector<Record> found = drain(scan);
   ASSERT_EQ(found.size(), 1);
   EXPECT_TRUE(found.front().missing == gaps);
+  EXPECT_TRUE(check_has_all_gaps(info(), found.front()));
+
+  const auto expect_short_list = [&](const RunInfo& known, const std::string& reason) {
+    RecordScan again(blobs, known, {});
+    const Record record = drain(again).at(0);
+    EXPECT_TRUE(record.missing == shortened.missing);
+    const Result<> checked = check_has_all_gaps(known, record);
+    ASSERT_FALSE(checked);
+    EXPECT_THAT(checked.error().message, testing::HasSubstr(reason));
+  };
+  RunInfo released = info();
+  released.released = true;
+  expect_short_list(released, "only its exports");
+  for (const auto& [blob, stretch] : needed_for) {
+    blobs.lost.insert(blob);
+  }
+  for (const ManifestRef& last : whole.dump->manifests) {
+    blobs.lost.insert(last.blob.id);
+  }
+  expect_short_list(info(), "its volume is absent");
 }
 
 TEST_F(DumpTest, ADumpIsFoundWithoutThePageThatAcceptedItWhereverItHasGot) {
