@@ -264,7 +264,11 @@ void DumpShare::watch_copies() {
   } else if (tools_.world.now() - copied_at_ > standstill) {
     census_.widen();
     const RangeSet<BlobId> lost = census_.lost(blobs, writer_->blobs().synced_at());
-    const auto is_lost = [&](const BlobRef& blob) { return lost.contains(blob.id); };
+    // A mending may be waiting for a twin that the chain does not name.
+    const auto is_lost = [&](const BlobRef& blob) {
+      return blobs.contains(blob.id) ? lost.contains(blob.id)
+                                     : !census_.lost({{only(blob.id)}}, writer_->blobs().synced_at()).empty();
+    };
     if (!search_ && !lost.empty() && (!walk_ || std::ranges::any_of(walk_->left, is_lost))) {
       mend(lost);
     }
@@ -275,17 +279,31 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
   spdlog::error("{} blobs of a dump of run {} were lost before they had a second copy", count_of(lost),
                 run_of(name_.volume));
   const auto chain = std::make_shared<ManifestChain>();
-  walk_ = {.visit = [chain, lost](const BlobRef& blob,
-                                  const DumpManifest& manifest) { chain->salvage(blob, manifest, lost); },
-           .on_end =
-               [this, chain] {
-                 writer_.emplace(tools_, census_, clock_, name_, std::move(*chain), writer_->next_count());
-                 note_writer();
-                 follow_writer();
-               }};
+  // A manifest that was once the head has left a twin. That has its count and its bytes.
+  const auto originals = std::make_shared<std::map<Checksum, BlobRef>>();
+  const auto visit = [this, chain, lost, originals](const BlobRef& blob, const DumpManifest& manifest) {
+    if (writer_->chain().blobs().contains(blob.id)) {
+      chain->salvage(blob, manifest, lost);
+    } else if (const auto original = originals->extract(checksum(encode(manifest).view()))) {
+      chain->salvage(original.mapped(), manifest, lost);
+    }
+  };
+  walk_ = {.visit = visit, .on_end = [this, chain] {
+             writer_.emplace(tools_, census_, clock_, name_, std::move(*chain), writer_->next_count());
+             note_writer();
+             follow_writer();
+           }};
   for (const EarlierManifest& earlier : writer_->chain().head().value().manifest.earlier) {
     if (!lost.contains(earlier.blob.id)) {
       walk_->left.push_back(earlier.blob);
+      continue;
+    }
+    originals->emplace(earlier.blob.checksum, earlier.blob);
+    for (const BlobId& id : census_.heads()) {
+      if (DumpSeries::count_of(id) == DumpSeries::count_of(earlier.blob.id) &&
+          !writer_->chain().blobs().contains(id)) {
+        walk_->left.push_back({.id = id});
+      }
     }
   }
 }

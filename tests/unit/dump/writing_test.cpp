@@ -129,6 +129,25 @@ TEST(Dump, ItsHeadAndTheTwinAreOnThreeDisks) {
   }
 }
 
+TEST(Dump, KeepsThePacksOfAFormerHeadThatIsLostButHasLeftATwin) {
+  DumpRig rig;
+  rig.order(0s, 2s);
+  expect_complete(rig);
+  const BlobRef former = rig.share->contents.value().manifests.front().blob;
+  const Bytes bytes = rig.get({.ref = former}).value();
+  rig.order(0s, 10s);
+  rig.loop.run_for(8s);
+  for (const uint32_t node : {0U, second_of(rig)}) {
+    for (auto& [name, file] : rig.disks[node].files) {
+      if (const auto found = std::ranges::search(file.bytes, bytes.view()); !found.empty()) {
+        found.back() ^= std::byte{1};
+      }
+    }
+  }
+  ASSERT_FALSE(rig.get({.ref = former}));
+  expect_complete(rig);
+}
+
 TEST(Dump, DoesNotWaitForTheOnlyNodeWithItsTwin) {
   DumpRig rig;
   const std::span<const Node> nodes = rig.config.nodes_of(Role::storage);
