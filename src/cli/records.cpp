@@ -10,6 +10,7 @@
 #include "client/known_losses.h"
 #include "core/wording.h"
 #include "output/record_json.h"
+#include "records/dump_gap_search.h"
 
 namespace pluck {
 namespace {
@@ -113,8 +114,14 @@ Result<> list(const Source& source, const ListOptions& options) {
   return options.for_each_run(**client, search, [&](const RunInfo& run) -> Result<> {
     const Result<bool> may_lack = run.released ? false : *losses ? true : was_archived_damaged(**client, run);
     PLUCK_TRY(may_lack);
-    return *may_lack ? read_checked_records(**client, run, *query, print)
-                     : (*client)->read_records(run, *query, print);
+    Result<> has_all_gaps;
+    const auto show = [&](const Record& record) {
+      has_all_gaps = has_all_gaps.and_then([&] { return check_has_all_gaps(run, record); });
+      return print(record);
+    };
+    PLUCK_TRY(*may_lack ? read_checked_records(**client, run, *query, show)
+                        : (*client)->read_records(run, *query, show));
+    return has_all_gaps;
   });
 }
 
