@@ -33,7 +33,7 @@ class GapChecker {
   /// A disk is lost that may have had the only copy of something that this node wrote for a dump.
   void note_only_copy_lost(uint32_t readout) { readouts_[readout].only_copies_lost.add(from_now(1ns)); }
   /// Every copy of it.
-  void note_page_lost(PageNumber page) { lost_pages_.emplace(page, loop_.elapsed()); }
+  void note_page_lost(PageNumber page, Duration at) { lost_pages_.emplace(page, at); }
 
   void check(const LoggedTrigger& trigger) const;
   bool is_excused(const LoggedTrigger& trigger, const Gap& gap) const;

@@ -19,7 +19,7 @@ Range<PageNumber> Loss::losable_pages() const {
 void Loss::lose_page(PageNumber number) {
   trial_.loop.trace("FAULT every copy of page {} is lost", number);
   lost_pages_.insert(number);
-  trial_.gaps.note_page_lost(number);
+  trial_.gaps.note_page_lost(number, trial_.loop.elapsed());
   destroy(trial_.ledger.pages().at(number.value - 1).ref);
 }
 
@@ -82,7 +82,7 @@ void Loss::settle() {
            trial_.reader.idle();
   };
   if (trial_.await("every answer", is_answered, 60s) && takes_a_new_run()) {
-    if (has_lost_disks_) {
+    if (disks_lost_at_) {
       note_what_no_disk_has();
     }
     check_dropped();
@@ -139,6 +139,7 @@ void Loss::note_what_no_disk_has() {
   for (const LoggedPage& page : trial_.ledger.pages()) {
     if (!left.contains(page.ref.id)) {
       lost_pages_.insert(page.header.number);
+      trial_.gaps.note_page_lost(page.header.number, *disks_lost_at_);
     }
   }
   for (const auto& [id, trigger] : trial_.ledger.triggers()) {

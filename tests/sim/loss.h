@@ -23,8 +23,8 @@ class Loss final : private ReadObserver {
   void lose_page(PageNumber number);
   void lose_pack(const BlobRef& pack);
 
-  /// Whatever no disk has when the trial settles may be lost as well.
-  void allow_lost_disks() { has_lost_disks_ = true; }
+  /// Whatever no disk has when the trial settles may be lost as well, from now on.
+  void allow_lost_disks() { disks_lost_at_ = trial_.loop.elapsed(); }
 
   /// The pages that hold a trigger's entries.
   struct Pages {
@@ -65,7 +65,7 @@ class Loss final : private ReadObserver {
   std::set<PageNumber> lost_pages_;
   std::map<BlobId, Duration> lost_packs_;  ///< With the time of each loss, or zero if it is not known.
   std::map<TriggerId, Pages> pages_;
-  bool has_lost_disks_ = false;
+  std::optional<Duration> disks_lost_at_;
   size_t indexed_pages_ = 0;
   std::map<RunNumber, Losses> named_;
   RangeSet<LinkId> damaged_links_;

@@ -143,7 +143,6 @@ void run_two_lost_disks(Trial& trial) {
   const uint64_t first = random.below(nodes.size());
   const auto node_at = [&](uint64_t step) { return StorageId{nodes[(first + step) % nodes.size()].index}; };
   Loss loss(trial);
-  loss.allow_lost_disks();
   Traffic traffic = random_traffic(random, trial.config.detector);
   traffic.read_every = 0s;
   {
@@ -155,6 +154,7 @@ void run_two_lost_disks(Trial& trial) {
     }
     trial.run_for(length);
   }
+  loss.allow_lost_disks();
   const uint64_t rotten = random.chance(0.25) ? random.one_of<uint64_t>({1, 1, 2, 3}) : 0;
   if (rotten > 0) {
     cut_power_and_rot(trial, rotten);
