@@ -4,6 +4,15 @@ Status: open
 
 Nearly every change to the product alters the course of every seed. So a fault that one seed in a thousand shows fails most changes' tests, whatever they change.
 
+## On 48989d60
+
+Of 600 fresh seeds, two failed. Both lose two disks. Each passed with its fix.
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 5000194 | A dump lists samples that are on a disk | [Bug 1362](1362-a-former-heads-twin-is-not-used.md) | In the product |
+| 5000598 | An accepted trigger lacks a link as `overwritten` | Its interim record had ended the claims, and that page went with the two disks before a takeover. The checker excuses this, but had only been told of pages that were destroyed one by one. | It is told of these too, with the time of the loss. |
+
 ## On 72a98597
 
 Nine of 11,174 fresh seeds failed, and then two of the usual 2,000 on 8f08ab5f. One showed a bug of the product. Each but 1689 was run again on its own commit with its fix, and passed.
