@@ -30,8 +30,8 @@ from harness.heavy import HEAVY, play
 from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
 from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.freeing import wait_until_freed
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
+from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 from test_holes import cold_start_without
 
 SMALL_FILES = ("--file-size", "1MB")
@@ -156,17 +156,48 @@ def test_a_manifest_that_both_folders_lack_is_made_again_from_the_stored_log(run
     assert blobs_in(pair[0], 2) == blobs_in(pair[1], 2) and len(keys_in_index(volumes(pair[1], 2)[0])) == 12
 
 
-@open_bug(1263, "a manifest that both folders lack is not made again once the log is freed")
 def test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log(running):
     cluster = running(**SMALL)
     save(cluster, "freed key", 1)
     cluster.stop_run()
     archive(cluster, pair := folders(cluster))
     wait_until_freed(cluster, "freed key")
+    assert_manifests_are_made_again(cluster, pair)
+
+
+def test_so_are_those_of_the_archivers_but_not_for_a_volume_that_lacks_packs(archiving):  # noqa: F811
+    cluster, pair = archiving(SHORT_VOLUMES)
+    save(cluster, "early", 1)
+    eventually(lambda: cluster.status()["archived"] == 1, "a volume")
+    save(cluster, "freed key", 1)
+    cluster.stop_run()
+    wait_until_archived(cluster)
+    wait_until_freed(cluster, "freed key")
+    cluster.kill("archiver-0")
+    assert_manifests_are_made_again(cluster, pair)
+
+    name = next(volume.name for volume in volumes(pair[0]) if manifest(volume)["records"])
+    copies = [folder / "run-000001" / name for folder in pair]
+    for volume in copies:
+        for file in (volume / "manifest.json", *volume.glob("packs-*")):
+            file.unlink()
+    archive(cluster, pair, expect=None)
+    assert not any((volume / "manifest.json").exists() for volume in copies)
+
+
+def assert_manifests_are_made_again(cluster, pair):
+    def everything():
+        told = [{**manifest(volume), "files": None, "crc64": None} for volume in volumes(pair[1])]
+        return told, [cluster.objects(command, "--run", 1) for command in ("list", "livetime")]
+
+    before = everything()
     for folder in pair:
-        (volumes(folder)[0] / "manifest.json").unlink()
-    with known_bug():
-        archive(cluster, pair)
+        for volume in volumes(folder):
+            (volume / "manifest.json").unlink()
+    archive(cluster, pair)
+    assert everything() == before
+    for folder in pair:
+        cluster.pluck("verify", "--run", 1, "--archive", folder)
 
 
 def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
