@@ -6,8 +6,13 @@ Status: open
 
 **How it showed.** A volume's `manifest.json` was deleted in both folders, after its log had been freed. `pluck archive` failed, though all files of pages and packs were sound.
 
-**Likely cause,** by reading. A manifest is made from the log, and archived pages are found only through a manifest.
+**Cause.** A manifest is made from the log, and archived pages are found only through a manifest.
 
-**Fix.** Not tried yet.
+**Fixed for ordinary volumes.** The command lists the volume's sound files in a stand-in that it never writes, and reads the pages through that. The last page tells the volume's extent.
+It writes a manifest only if no page, record or pack is missing, since a copy on tape may have what these folders lack. In the tests, the new manifests equal the old ones but for their lists of files.
 
-**Test.** `test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log` in `test_archiving.py` is expected to fail.
+**Still open: a volume of dumps, of a released run, or with a loss.** A dump's pages may all be of a later run, so its extent needs another rule. For the others, nothing tells an old loss from a new one. Not tried.
+
+**Cost.** The command reads the run's manifests once more.
+
+**Test.** `test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log` and the test after it, in `test_archiving.py`. `test_so_is_that_of_a_dump` is expected to fail.

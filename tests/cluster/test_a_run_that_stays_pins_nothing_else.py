@@ -63,7 +63,13 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
 
     for run in (4, 1):
         assert "Lost" not in archive(cluster, pair, run=run).stdout
-    await_freed(cluster, pair[0], 5)
+    assert everything() == before
+    # The pages that stayed have been moved into files of run 7, which keep them while that run stays.
+    cluster.stop_run()
+    before = before[0], run_lines(cluster)
+    for run in (6, 7):
+        archive(cluster, pair, run=run)
+    await_freed(cluster, pair[0], 6)
     assert everything() == before
 
 

@@ -30,6 +30,7 @@ from harness.heavy import HEAVY, play
 from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
 from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.freeing import wait_until_freed
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 from test_holes import cold_start_without
@@ -183,6 +184,24 @@ def test_so_are_those_of_the_archivers_but_not_for_a_volume_that_lacks_packs(arc
             file.unlink()
     archive(cluster, pair, expect=None)
     assert not any((volume / "manifest.json").exists() for volume in copies)
+
+
+@open_bug(1263, "a dump's manifest that both folders lack is not made again once the log is freed")
+def test_so_is_that_of_a_dump(running):
+    cluster = running(**SMALL)
+    assert cluster.results(decision("freed key", modules="all", dump=True)) == ["saved"]
+    cluster.stop_run()
+    eventually(lambda: archive(cluster, folders(cluster), expect=None).returncode == 0, "the dump's copies")
+    wait_until_freed(cluster, "freed key")
+    manifests = [
+        max(volumes(folder), key=lambda v: manifest(v)["volume"]) / "manifest.json"
+        for folder in folders(cluster)
+    ]
+    for file in manifests:
+        file.unlink()
+    archive(cluster, folders(cluster), expect=None)
+    with known_bug():
+        assert all(file.exists() for file in manifests)
 
 
 def assert_manifests_are_made_again(cluster, pair):
