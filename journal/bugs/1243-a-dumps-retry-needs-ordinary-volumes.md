@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** The leader seeks the page that accepted the dump, which only an ordinary volume has.
 
-**Fix.** Not tried.
+**Fix.** Nothing was built. The dump's own pages repeat its decision, but the catalog's times and the way down to those pages both lie in ordinary volumes.
+So the leader would need a second search, through the manifests of every run's dumps.
 
 **Test.** `test_a_dumps_retry_needs_only_its_own_volume` is expected to fail.

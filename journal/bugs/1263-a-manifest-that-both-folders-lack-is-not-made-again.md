@@ -9,7 +9,7 @@ Status: open
 **Cause.** A manifest is made from the log, and archived pages are found only through a manifest.
 
 **Fixed for ordinary volumes.** The command lists the volume's sound files in a stand-in that it never writes, and reads the pages through that. The last page tells the volume's extent.
-It writes a manifest only if no page, record or pack is missing, since a copy on tape may have what these folders lack. In the tests, the new manifests equal the old ones but for their lists of files.
+A first version also replaced damaged manifests, which `test_a_mending_that_fails_deletes_nothing` refused. It writes a manifest only if no page, record or pack is missing, since a copy on tape may have what these folders lack. In the tests, the new manifests equal the old ones but for their lists of files.
 
 **Still open: a volume of dumps, of a released run, or with a loss.** A dump's pages may all be of a later run, so its extent needs another rule. For the others, nothing tells an old loss from a new one. Not tried.
 

@@ -1,7 +1,6 @@
 #include "archiver/lost_manifests.h"
 
 #include "archive/file_check.h"
-#include "log/freed_pages.h"
 #include "log/hole.h"
 #include "log/volumes.h"
 #include "recall/folder_reader.h"
@@ -107,7 +106,7 @@ Result<> remake(const Config& config, const ArchiveOptions& options, const LogSt
   const Result<Page> last = last_page_of(copies);
   PLUCK_TRY(last);
   const LogPlace end{last->header.epoch, last->header.number};
-  if (first >= whole_from(state) || !state.lineage.includes({name.cluster, name.era, end})) {
+  if (!state.lineage.includes({name.cluster, name.era, end})) {
     return {};
   }
   std::ranges::copy_if(all, std::back_inserter(copies), [&](const FoundVolume& other) {
@@ -136,11 +135,11 @@ void remake_lost_manifests(const Config& config, const ArchiveOptions& options, 
     std::ranges::move(search_folder(folder, run).volumes.value_or(std::vector<FoundVolume>()),
                       std::back_inserter(all));
   }
-  std::map<VolumeName, bool> is_lost_in_both;
+  std::map<VolumeName, bool> is_absent_in_both;
   for (const FoundVolume& volume : all) {
-    is_lost_in_both.try_emplace(volume.name, true).first->second &= is_lost(volume.manifest);
+    is_absent_in_both.try_emplace(volume.name, true).first->second &= volume.is_unfinished;
   }
-  for (const auto& [name, is_gone] : is_lost_in_both) {
+  for (const auto& [name, is_gone] : is_absent_in_both) {
     if (!is_gone || name.supplement > 0 || is_dump_volume(name.number) ||
         !state.volumes.freeable.has_all_of(volume_id(run, name.number))) {
       continue;

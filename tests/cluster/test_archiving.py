@@ -219,6 +219,31 @@ def assert_manifests_are_made_again(cluster, pair):
         cluster.pluck("verify", "--run", 1, "--archive", folder)
 
 
+def test_a_file_with_the_blobs_of_another_is_mended(running):
+    cluster, _ = stopped_run(running)
+    archive(cluster, pair := folders(cluster), *SMALL_FILES)
+    whole = contents(pair[0])
+    (volume,) = volumes(pair[0])
+    first, second = sorted(volume.glob("packs-*"))[:2]
+    first.write_bytes(second.read_bytes())
+    archive(cluster, pair)
+    assert contents(pair[0]) == whole
+
+
+@open_bug(1342, "a run that was archived after the backup cannot be mended after the restore")
+def test_a_run_of_an_abandoned_history_is_mended(running):
+    cluster, _ = stopped_run(running, 1)
+    backups = back_up_all(cluster)
+    run = cluster.start_run()
+    cluster.stop_run()
+    archive(cluster, pair := folders(cluster), run=run)
+    restore(cluster, backups)
+    (file := volumes(pair[0], run)[0] / "manifest.json").unlink()
+    archive(cluster, pair, run=run, expect=None)
+    with known_bug():
+        assert file.exists()
+
+
 def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
     cluster, _ = stopped_run(running)
     a, b, c, d = folders(cluster, *"abcd")
