@@ -415,7 +415,7 @@ Result<RunInfo> Client::find_run(RunNumber run) {
       freed_pages(now->state).overlaps(Range<PageNumber>{(*answer)->first_page, now->place.page});
   if (archive && !archive->has_volumes && (!*answer || (*answer)->start_is_lost || is_in_stretch) &&
       whole_from(now->state) > PageNumber{}) {
-    return failure("run {} is only in {}, but {}", run, archive->place, archive->lacks());
+    return loss("run {} is only in {}, but {}", run, archive->place, archive->lacks());
   }
   PLUCK_TRY(*answer);
   RunInfo& found = **answer;

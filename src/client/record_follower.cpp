@@ -138,9 +138,12 @@ Result<> RecordFollower::pass_over(RunNumber run, const Error& error) {
   const auto has_left_the_nodes = [run](const Head& head) {
     return head.state.archived.contains(run) || is_wholly_archived(head.state, run);
   };
-  if (error.kind == Error::Kind::bad_input ||
-      !(is_archive_ ? listed_runs_.contains(run)
-                    : reader_.head_for({.number = run}).map(has_left_the_nodes).value_or(false))) {
+  // Any other failure of a cluster may be an outage, which says nothing about the run.
+  const bool archive_lacks_it =
+      is_archive_ ? error.kind != Error::Kind::bad_input && listed_runs_.contains(run)
+                  : error.kind == Error::Kind::lost &&
+                        reader_.head_for({.number = run}).map(has_left_the_nodes).value_or(false);
+  if (!archive_lacks_it) {
     return tl::unexpected(error);
   }
   note_lack(tl::unexpected(error));

@@ -1,5 +1,8 @@
 """A follower tells of a run that has gone to tape, and gives all the rest."""
 
+import contextlib
+import threading
+
 from harness.archives import archive, folders
 from harness.histories import SMALL, save
 from test_python import pluck  # noqa: F401
@@ -26,3 +29,24 @@ def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluc
         (record,) = cluster.objects("list", "--run", run)
         found = cluster.pluck("list", "--archive", pair[0], "--at", record["t"], expect=None)
         assert (found.returncode != 0, "run 2" in found.stderr) == (run == 2, run == 2)
+
+
+def test_a_follower_passes_no_sound_run_for_an_outage_that_outlasts_its_patience(
+    configured, pluck  # noqa: F811
+):
+    cluster = configured(**SMALL)
+    cluster.up()
+    for run in (1, 2):
+        cluster.start_run()
+        save(cluster, f"run {run}, ", 1)
+        cluster.stop_run()
+    archive(cluster, folders(cluster), run=1)
+    daq = pluck.Cluster(cluster.config, patience=4)
+    back = threading.Timer(5, cluster.pause(*cluster.names("trigger")))
+    back.start()
+    runs = []
+    with contextlib.suppress(pluck.PluckError):
+        runs.extend(record.run for record in daq.follow_records(1))
+    back.join()
+    assert runs in ([], [1, 2])
+    assert [record.run for record in pluck.Cluster(cluster.config).follow_records(1)] == [1, 2]
