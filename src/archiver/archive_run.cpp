@@ -113,6 +113,12 @@ class RunArchiver {
 
   bool accepts_again() const { return options_.accepts_again(state_, run_.number); }
 
+  /// Whether the folders have as one volume a run that the log has cut, as version 4's command wrote it.
+  bool is_cut_otherwise(const std::map<uint32_t, VolumePlan>& written) const {
+    return !is_archived_in_part(state_, run_.number) && written.contains(1) &&
+           written.at(1).manifest.is_last() && find_volume(state_, volume_id(run_.number, 2)) != nullptr;
+  }
+
   Result<> plan() {
     Result<std::map<uint32_t, VolumePlan>> plans;
     // Before a restore, the archivers may have written the volumes that wait.
@@ -120,12 +126,16 @@ class RunArchiver {
         (is_left_to_this() && find_volume(state_, volume_id(run_.number, 1)) != nullptr)) {
       plans = plan_archived_volumes(options_.folders, run_.number, state_.lineage);
       PLUCK_TRY(plans);
-      std::erase_if(*plans, [this](const auto& plan) {
-        return !state_.volumes.archived.contains(volume_id(run_.number, plan.first));
-      });
-      PLUCK_TRY(plan_logged(*plans));
-      if (plans->empty() && !state_.released.contains(run_.number)) {
-        return archived_elsewhere(state_, run_.number);
+      if (is_cut_otherwise(*plans)) {
+        plans->clear();
+      } else {
+        std::erase_if(*plans, [this](const auto& plan) {
+          return !state_.volumes.archived.contains(volume_id(run_.number, plan.first));
+        });
+        PLUCK_TRY(plan_logged(*plans));
+        if (plans->empty() && !state_.released.contains(run_.number)) {
+          return archived_elsewhere(state_, run_.number);
+        }
       }
     }
     if (plans->empty()) {

@@ -123,6 +123,29 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
     assert run["saved"] == 2 and cluster.verifies(1)
 
 
+def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(archiving):  # noqa: F811
+    with installed(last_release()):
+        cluster, pair = archiving(SHORT_VOLUMES)
+        away = pair[1].rename(cluster.root / "away")
+        save(cluster, "early", 1)
+        eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
+        save(cluster, "late", 1)
+        cluster.down()
+        away.rename(pair[1])
+        cluster.reconfigure(settings={})
+        cluster.up()
+        backups = back_up_all(cluster)
+        archive(cluster, pair)
+        assert len(finished_volumes(pair[0], 1)) == 1
+        cluster.down()
+    put_all_in_place(cluster, backups)
+    start_in_doubt(cluster)
+    salvage(cluster)
+    archive(cluster, pair)
+    (run,) = cluster.objects("runs", "--archive", pair[0])
+    assert run["saved"] == 2 and cluster.verifies(1)
+
+
 def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):  # noqa: F811
     with installed(last_release()):  # Its command takes all of a run that waits for volume 1.
         cluster, pair = archiving(SHORT_VOLUMES)
