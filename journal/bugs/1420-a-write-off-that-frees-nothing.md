@@ -15,4 +15,7 @@ To count the absent node at its last known room was rejected on paper: if that h
 
 **Cost.** Where small triggers would still fit but none come, large ones are refused for 10 s before a write-off, not 5. Eight more bytes in each storage node's state, in version 5 of the protocol. The evidence is an upper bound, so a write-off can still free less than is needed where Pluck itself holds more of the full disk than its reserve.
 
+**Kept.** A model that tried to break this had two large triggers refused 6 s apart, with none taken between, and so 31 waiting ones written off on nearly empty disks. One of those was as large, and its room was what the new ones lacked.
+That is the trade that R4 makes, since a dead host would otherwise stop such a stream for good. Only the message changed, which had called the disks full.
+
 **Test.** `AbsentReadouts.AreNotWrittenOffForRoomThatAnotherProgramHasTaken` and `AreWrittenOffForLargeTriggersOnlyOnceTheseKeepBeingRefused`, each with a mutation.

@@ -86,7 +86,8 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
   if (short_since_ > now - longest_shortage) {
     return std::nullopt;
   }
-  return lacks_room ? "the disks were full" : "the waiting triggers left no places for new ones";
+  return lacks_room ? "the disks had no room for new ones"
+                    : "the waiting triggers left no places for new ones";
 }
 
 void WriteOffs::write_off(std::span<const uint32_t> readouts, std::string_view reason, Scope scope) {
