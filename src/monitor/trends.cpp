@@ -129,6 +129,9 @@ void Trends::add(Instant now, const ClusterStatus& status) {
     judge_silent_polls(status);
   }
   const bool is_new_leader = status.leader && last_leader_ && last_leader_->epoch != status.trigger->epoch;
+  // A leader may serve for a moment before it knows its outage.
+  awaits_outage_ = awaits_outage_ || is_new_leader;
+  const bool tells_outage = status.leader && status.trigger->outage && std::exchange(awaits_outage_, false);
   const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
   const RunNumber run_before = last_state_ ? last_state_->run : RunNumber{};
   Activity step = take_step(now - before.value_or(now), status);
@@ -137,7 +140,7 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
   nothing_saved_for_ = is_running && step.counts.saved == 0 ? nothing_saved_for_ + step.length : 0ns;
-  if (is_new_leader && was_running && status.trigger->outage) {
+  if (tells_outage && was_running) {
     step.outage = status.trigger->outage->size();
   }
   if (before) {
@@ -147,7 +150,7 @@ void Trends::add(Instant now, const ClusterStatus& status) {
     history_.pop_front();
   }
   recent_.push_back(std::move(step));
-  if (is_new_leader && is_running && status.trigger->outage) {
+  if (tells_outage && is_running) {
     count_outage(*status.trigger->outage);
   }
   const auto add_length = [](Duration sum, const Activity& one) { return sum + one.length; };

@@ -120,10 +120,11 @@ class Trends {
   std::optional<LogState> last_state_;
   std::optional<TriggerStatus> last_leader_;
   std::optional<Epoch> unheard_epoch_;  ///< If the last poll did not hear the leader.
-  int64_t silent_polls_ = 0;            ///< The latest ones, which too few trigger nodes have answered.
-  Duration nothing_accepted_for_{};     ///< In a running run.
-  Duration nothing_saved_for_{};        ///< Likewise.
-  uint64_t excused_ = 0;                ///< Triggers on excluded links that are not saved yet.
+  bool awaits_outage_ = false;
+  int64_t silent_polls_ = 0;         ///< The latest ones, which too few trigger nodes have answered.
+  Duration nothing_accepted_for_{};  ///< In a running run.
+  Duration nothing_saved_for_{};     ///< Likewise.
+  uint64_t excused_ = 0;             ///< Triggers on excluded links that are not saved yet.
   /// Of decisions, at this run's last polls before any fall.
   std::deque<double> usual_rates_;
   std::optional<double> fallen_from_;

@@ -141,6 +141,16 @@ TEST_F(TrendsTest, OfTimeWithoutAnyAnswerANewLeadersOutageIsDead) {
   EXPECT_EQ(trends.recent().unheard, 5300ms);
 }
 
+TEST_F(TrendsTest, AnOutageCountsOnceAlsoIfTheNewLeaderIsFirstAskedBeforeItKnowsOfIt) {
+  poll();
+  ++leader().epoch;
+  poll();
+  leader().outage = {-1700ms, -1000ms};
+  poll();
+  poll();
+  EXPECT_EQ(trends.recent().outage, 700ms);
+}
+
 TEST_F(TrendsTest, AYoungLeadersGapsCountAtTheFirstPoll) {
   leader().incomplete = 7;
   leader().led_for = 2s;
