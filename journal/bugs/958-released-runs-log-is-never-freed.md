@@ -24,3 +24,4 @@ A reader of a stored run could now lose the head that it began with, so it goes 
 **Still open: `release` frees no log.** Nothing was built. Exports do not have the pages, which retries, `list` and `livetime` of a released run read, so deleting them would free what no copy holds. Archiving the released run frees them.
 
 **Test.** `test_a_run_that_stays_pins_nothing_else.py`, `FreedLog.ARunThatStaysKeepsOnlyItsOwnPages` and `NeededPagesTest`. `test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log` and `test_a_short_archived_run_gives_back_its_room_beside_a_long_one_that_stays` are expected to fail.
+One case of `test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before` may fail too. That depends on how many idle pages share a file with the moved ones.

@@ -14,5 +14,6 @@ def test_the_cluster_starts_while_the_first_folder_hangs(configured, cleanup):
     with first.hanging():
         command = cluster.spawn("up", "--detach", "--no-restart")
         eventually(lambda: command.poll() is not None, "`up` to end", cluster.allow(30))
+        assert command.returncode == 0
         cluster.start_run()
         save(cluster, "key", 1)

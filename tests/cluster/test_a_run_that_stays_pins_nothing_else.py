@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from harness import blobs
 from harness.archives import archive, folders, held_before_rename, manifest, volumes
 from harness.client import decision
@@ -27,7 +29,13 @@ def start_next_in_new_files(cluster):
     cluster.start_run()
 
 
-def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(running):
+MOVED_PAGES_STAY = open_bug(
+    958, "pages stay that were moved into a file of a run that stays", always_shows=False
+)
+
+
+@pytest.mark.parametrize("last_runs_stay", [False, pytest.param(True, marks=MOVED_PAGES_STAY)])
+def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(running, last_runs_stay):
     cluster = running(**SMALL)
     lines = {}
     for run in range(1, 7):
@@ -64,7 +72,10 @@ def test_archived_runs_are_freed_between_runs_that_stay_and_all_read_as_before(r
     for run in (4, 1):
         assert "Lost" not in archive(cluster, pair, run=run).stdout
     assert everything() == before
-    # The pages that stayed have been moved into files of run 7, which keep them while that run stays.
+    if last_runs_stay:
+        with known_bug():
+            await_freed(cluster, pair[0], 5)
+        return
     cluster.stop_run()
     before = before[0], run_lines(cluster)
     for run in (6, 7):

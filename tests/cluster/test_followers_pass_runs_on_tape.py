@@ -1,6 +1,5 @@
 """A follower tells of a run that has gone to tape, and gives all the rest."""
 
-import contextlib
 import threading
 
 from harness.archives import archive, folders
@@ -45,8 +44,10 @@ def test_a_follower_passes_no_sound_run_for_an_outage_that_outlasts_its_patience
     back = threading.Timer(5, cluster.pause(*cluster.names("trigger")))
     back.start()
     runs = []
-    with contextlib.suppress(pluck.PluckError):
+    try:
         runs.extend(record.run for record in daq.follow_records(1))
+        assert runs == [1, 2]
+    except pluck.PluckError:
+        assert runs == []
     back.join()
-    assert runs in ([], [1, 2])
     assert [record.run for record in pluck.Cluster(cluster.config).follow_records(1)] == [1, 2]

@@ -12,6 +12,7 @@ import h5py
 import pytest
 
 from harness.client import decision
+from harness.cluster import BINARY
 from harness.disks import FailingDisk, SmallDisk, stored_bytes
 from harness.exports import exported, manifest, manifest_file, sha256
 from harness.heavy import HEAVY, QUOTA, play, use_up_quota
@@ -42,6 +43,10 @@ def reseal(folder, change=lambda manifest: None):
     change(content)
     content["sha256"] = hashlib.sha256(json.dumps(content, separators=(",", ":")).encode()).hexdigest()
     manifest_file(folder).write_text(json.dumps(content))
+
+
+def has_sanitizer():
+    return "san.so" in subprocess.run(["ldd", BINARY], capture_output=True, text=True, check=True).stdout
 
 
 def used(cluster, *names):
@@ -258,9 +263,10 @@ def test_space_comes_back_also_on_a_node_that_was_down(running):
     cluster = running(detector=HEAVY)
     count = 0
     while count < 160 or used(cluster) <= 60_000_000:  # However well they compress.
-        # So few that even a build with a sanitizer has no backlog for which it would have to refuse them.
-        assert play(cluster, 10) == ["saved"] * 10
-        count += 10
+        # With a sanitizer the nodes are too slow for this rate, and rightly refuse what a long burst brings.
+        burst = 10 if has_sanitizer() else 20 if count else 160
+        assert play(cluster, burst) == ["saved"] * burst
+        count += burst
     cluster.pluck("run", "roll")
     cluster.runs = [2]
     kept = cluster.submit(decision("kept", modules="all"))[0]
