@@ -8,11 +8,8 @@ Status: open
 
 **Cause.** A manifest is made from the log, and archived pages are found only through a manifest.
 
-**Fixed for ordinary volumes.** The command lists the volume's sound files in a stand-in that it never writes, and reads the pages through that. The last page tells the volume's extent.
-A first version also replaced damaged manifests, which `test_a_mending_that_fails_deletes_nothing` refused. It writes a manifest only if no page, record or pack is missing, since a copy on tape may have what these folders lack. In the tests, the new manifests equal the old ones but for their lists of files.
+**Tried, and undone.** Commit 6b451a4a read the volume's pages through a stand-in manifest, and took the volume's extent from its last page. That mended ordinary volumes, but a model that tried to break it found two faults.
+A run that release 2f0afab had written as one volume, though the log had cut it, got a wrong manifest with a quarter or a third of its records, and the command exited with 0. And each attempt replaced the sound index in both folders, so that a true manifest which came back no longer verified.
+A refusal that harms no file is better than either. A further attempt must take the extent from the volume's files, and leave the index alone.
 
-**Still open: a volume of dumps, of a released run, or with a loss.** A dump's pages may all be of a later run, so its extent needs another rule. For the others, nothing tells an old loss from a new one. Not tried.
-
-**Cost.** The command reads the run's manifests once more.
-
-**Test.** `test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log` and the test after it, in `test_archiving.py`. `test_so_is_that_of_a_dump` is expected to fail.
+**Test.** `test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log` in `test_archiving.py` is expected to fail.

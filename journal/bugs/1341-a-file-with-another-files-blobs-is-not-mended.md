@@ -1,6 +1,6 @@
 # A file with another file's blobs is not mended
 
-Status: fixed
+Status: open
 
 **Found by** a model that wrote none of the code, trying the operator's tools.
 
@@ -8,8 +8,7 @@ Status: fixed
 
 **Cause.** The sound entries of both copies are pooled, and so were too many.
 
-**Fix.** If the pool fails, each copy is tried alone. The result must still have the manifest's size and checksum.
+**Tried, and undone.** Commit cf4a79f7 tried each copy alone if the pool failed. A model that tried to break it showed that this overwrote the last sound copy of a file, where two files had exchanged their names in one folder and the other folder lacked one of them.
+A further attempt must put the misplaced file aside first.
 
-**Cost.** A file that is beyond mending is tried three times.
-
-**Test.** `test_a_file_with_the_blobs_of_another_is_mended`.
+**Test.** `test_a_file_with_the_blobs_of_another_is_mended` is expected to fail. `test_mending_spares_the_last_copy_of_a_file_that_lies_under_another_name` guards against that attempt's fault.

@@ -194,15 +194,8 @@ Result<VolumeFile> add_index(const PlainFile& source, std::span<const fs::path> 
 }
 
 Result<> mend_volume_file(const VolumeFile& file, std::span<const fs::path> sources, const fs::path& folder) {
-  if (file.kind == VolumeFileKind::index) {
-    return Mender(file, sources).mend_index(folder);
-  }
-  Result<> pooled = Mender(file, sources).mend_blobs(folder);
-  // A copy may have another file's entries, which are sound too.
-  const auto will_do_alone = [&](const fs::path& source) {
-    return Mender(file, {&source, 1}).mend_blobs(folder).has_value();
-  };
-  return is_lost(pooled) && std::ranges::any_of(sources, will_do_alone) ? Result<>() : pooled;
+  Mender mender(file, sources);
+  return file.kind == VolumeFileKind::index ? mender.mend_index(folder) : mender.mend_blobs(folder);
 }
 
 }  // namespace pluck

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "archive/archive_folder.h"
-#include "archiver/lost_manifests.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "core/wording.h"
@@ -367,7 +366,6 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
     return failure(
         "the storage folders have been emptied or restored, so it is no longer the one that was being read");
   }
-  remake_lost_manifests(config, options, now->state, run.number);
   return RunArchiver(config, options, client, now->state, run).archive(*marked);
 }
 

@@ -317,11 +317,6 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
     return archived_elsewhere(state_, run_.number);
   }
   PLUCK_TRY(note(*walked, manifest));
-  if (plan_.must_lack_nothing &&
-      (!walked->lost_pages.empty() ||
-       !(RangeSet<uint64_t>{{manifest.triggers}} - walked->saved - manifest.dumps).empty())) {
-    return failure("some of its pages are gone");
-  }
   if (files.empty() && last_) {
     report_.losses = last_->losses;
     // A page that is lost now cannot vouch for its packs.

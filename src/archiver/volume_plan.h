@@ -12,8 +12,6 @@ struct VolumePlan {
   Range<uint64_t> triggers{1, max_trigger_number + 1};
   /// Of a whole run. Without it, the volume's pages give the live time.
   const RunWatch* watch = nullptr;
-  /// For one that was written before. What it lacks now may be in a copy elsewhere, so that is not listed.
-  bool must_lack_nothing = false;
 };
 
 /// The one volume of a stopped run. It has the idle pages before the run too, so that no page of the log is
