@@ -53,6 +53,21 @@ TEST(Colleagues, AnAnswerThatCameWhileTheNodeItselfWasHeldUpIsNoHoldUpOfThePath)
   EXPECT_EQ(colleagues.path_hold_ups(), 0ns);
 }
 
+TEST(Colleagues, TheTimeByWhichItsOwnRoundIsOverdueIsNoHoldUpOfThePath) {
+  const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
+  Paths paths;
+  Colleagues colleagues(paths, config, config.nodes.front());
+  const auto step = [&] { return colleagues.step([](const Node& /*node*/) { return Probe{}; }); };
+  for (const Instant end = paths.time + 1s; paths.time < end || paths.probed.empty(); paths.time = step()) {
+    answer_all(paths, colleagues);
+  }
+  // The probes have waited for one round, and the next is overdue, though not so long that none is timed.
+  const Instant next_round = step();
+  paths.time = next_round + 15ms;
+  answer_all(paths, colleagues);
+  EXPECT_EQ(colleagues.path_hold_ups(), 0ns);
+}
+
 TEST(Slowness, ANodeThatHasHandedOverRestsAndLongerEachTime) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
   Paths paths;
