@@ -25,5 +25,5 @@ A model that wrote none of the changes read them, without running anything: all 
 | New: `test_the_cluster_starts_while_the_first_folder_hangs` | It is new. | It ignores the exit status of `up`. | Assert the status. |
 | New: the expected failures of bugs 958 and 1208 that wait 2 to 10 s | They are new. | On a slow machine they would also fail as expected after a fix. | Give them the usual patience once the bugs are fixed. |
 
-Four of these edits were then made: the old ending of the first test is back as a case that may fail, the bursts are only for builds with a sanitizer, the follower's test takes no records only with an error, and the status of `up` is asserted. Nobody audited them.
+Four of these edits were then made: the old ending of the first test is back as a case that may fail, the bursts are only for builds with a sanitizer, the follower's test takes no records only with an error, and the status of `up` is asserted. Nobody audited them, nor a later change to `test_the_pages_of_version_1_get_a_third_copy`: it now restarts the trigger nodes too, since they remember what the monitor has said of the wiped samples.
 The three edits to the simulator's checkers, the further case of the retired node and the sign that ends the follower's pause were not made, for lack of time.

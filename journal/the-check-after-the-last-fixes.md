@@ -27,6 +27,7 @@ No random load found a loss, here or in twelve trials at 2caa70ae. Reading the c
 
 These have no test. Those marked "read" were not seen to happen.
 
+- On overloaded cores, `test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mended` once waited 90 s in vain for its alarm, with the trigger unsaved.
 - With lost packs and a refused folder after a salvage, `list` and `get` once hung for over 60 s.
 - With both archive folders hanging, `get` had not ended after 70 s, twice. With one hanging, reading a partly archived run that has a dump takes 30 s longer.
 - If racks are set later and all data hosts share one, no pack gets a further copy.

@@ -149,7 +149,9 @@ def test_the_pages_of_version_1_get_a_third_copy(upgraded):
     cluster.down()
     cluster.wipe("storage-0", "storage-1")
     cluster.up()
-    cluster.kill("monitor-0")  # Otherwise `list` may hear of the samples that those disks took with them.
+    # Otherwise `list` may hear of the samples that those disks took with them, also from a trigger node.
+    cluster.kill("monitor-0")
+    cluster.kill(*cluster.names("trigger"))()
     for run, lines in answers()["list"].items():
         assert_has(cluster.objects("list", "--run", run)[: len(lines)], lines)
 
