@@ -8,6 +8,7 @@ import zlib
 from . import processes
 from .blobs import stored_blobs
 from .disks import compiled, preloading
+from .exports import sha256
 from .waiting import eventually
 
 ENTRY = struct.Struct("<QQQQQII")
@@ -114,7 +115,8 @@ def assert_hold(pair, blobs, run=1):
 
 
 def contents(folder):
-    return {file.relative_to(folder): file.read_bytes() for file in folder.glob("run-*/*/*")}
+    """As digests, since pytest can take hours to show how large files differ."""
+    return {file.relative_to(folder): sha256(file) for file in folder.glob("run-*/*/*")}
 
 
 def flip(file, offset):
