@@ -178,9 +178,13 @@ def test_a_dump_is_written_from_the_hold_areas_after_a_stall_of_all_storage(runn
     """The links are fast enough for the disk to be measured, and for several threads to have work."""
     detector = Detector(modules=1, channels=64, sample_period_ns=14_000, buffer_s=1)
     cluster = running(detector=detector, readouts=1, builders=1, settings={"detector.hold_s": 4})
-    line = dump("supernova", 2)
-    client = accepted(cluster, line)
-    resume = cluster.pause(*cluster.names("storage"))
+    # With a sanitizer, a command can take longer to start than the buffer reaches.
+    storage = cluster.names("storage")
+    pids, client = cluster.pids(*storage), cluster.client()
+    client.wait_for("start")
+    client.feed(line := dump("supernova", 2))
+    client.wait_for("accepted", every=0.01)
+    resume = cluster.fail("pause", *storage, pids=pids)
     sleep_until(line["t"] + line["after"] + 2 * SECOND)
     resume()
     (outcome,) = client.finish()

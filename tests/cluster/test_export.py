@@ -37,13 +37,16 @@ def fill_and_stop(cluster, count=60, length=50 * MS):
 def test_an_export_equals_the_stored_run(running):
     drops = {"kind": "drop", "link": 1, "start_s": 0, "length_s": 0.01, "every_s": 0.05}
     cluster = running(faults=[drops], settings={"selection.min_charge": 5})
-    cluster.submit(
+    client = cluster.client()
+    client.wait_for("start")  # The oldest window has only a second to spare.
+    client.feed(
         decision("gaps", now(), 0, 200 * MS, modules=[0, 3], type="béam"),
         window("no sample", now() // MS * MS + 1, now() // MS * MS + 2),
         window("before the links started", now() - 9 * SECOND, now() - 9 * SECOND + 100 * MS),
         decision("a/b\0c ✓", modules="all"),
         *(decision(f"k{n}", after=(n + 1) * 7 * US, random={"count": 3}) for n in range(100)),
     )
+    client.finish()
     cluster.stop_run()
     folder = cluster.root / "new" / "folder"
     (summary,) = cluster.objects("export", "--run", 1, "new/folder")

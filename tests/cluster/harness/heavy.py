@@ -11,7 +11,9 @@ QUOTA = 18 << 20
 
 def play(cluster, count):
     """On the heavy detector each record has 512 kB before compression."""
-    t, client = now(), cluster.client()
+    client = cluster.client()
+    client.wait_for("start", every=0.01)  # With a sanitizer, that can take longer than the buffer reaches.
+    t = now()
     client.feed(
         *(window(f"{t}-{n}", t + n * 20 * MS, t + (n + 1) * 20 * MS, modules="all") for n in range(count))
     )
