@@ -61,6 +61,30 @@ bool is_needed(const Keep& keep, SavedThrough saved) {
   return keep.epoch >= saved.epoch && keep.through > saved.trigger && claims_samples(keep);
 }
 
+Result<> check_files(const Config& config, uint32_t readout, SavedThrough saved,
+                     std::span<const fs::path> files) {
+  std::optional<HoldLayout> layout;
+  if (readout < config.nodes_of(Role::readout).size()) {
+    layout.emplace(config, RingLayout(config, readout));
+  }
+  for (const fs::path& path : files) {
+    const Result<std::optional<Keep>> keep = read_stored_keep(path, layout ? &*layout : nullptr);
+    PLUCK_TRY(keep);
+    if (!*keep) {
+      return failure("the claims of readout-{} cannot be read with this configuration", readout);
+    }
+    if (is_needed(**keep, saved)) {
+      return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
+    }
+    const Result<Epoch> dump = read_dump_epoch(path);
+    PLUCK_TRY(dump);
+    if (*dump != Epoch{} && *dump >= saved.epoch) {
+      return failure("readout-{} has samples of a dump that are not written yet", readout);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<uint32_t> readouts_in_memory(const Config& config) {
@@ -78,28 +102,15 @@ std::vector<uint32_t> readouts_in_memory(const Config& config) {
 
 Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough saved,
                          std::span<const pid_t> users) {
-  const Result<std::vector<fs::path>> files = hold_files(folder_of(config, readout), users);
-  PLUCK_TRY(files);
-  std::optional<HoldLayout> layout;
-  if (readout < config.nodes_of(Role::readout).size()) {
-    layout.emplace(config, RingLayout(config, readout));
-  }
-  for (const fs::path& path : *files) {
-    const Result<std::optional<Keep>> keep = read_stored_keep(path, layout ? &*layout : nullptr);
-    PLUCK_TRY(keep);
-    if (!*keep) {
-      return failure("the claims of readout-{} cannot be read with this configuration", readout);
-    }
-    if (is_needed(**keep, saved)) {
-      return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
-    }
-    const Result<Epoch> dump = read_dump_epoch(path);
-    PLUCK_TRY(dump);
-    if (*dump != Epoch{} && *dump >= saved.epoch) {
-      return failure("readout-{} has samples of a dump that are not written yet", readout);
+  const auto list = [&] { return hold_files(folder_of(config, readout), users); };
+  // A failure counts only if the files have stayed the same. Another host's `down` may free them.
+  for (Result<std::vector<fs::path>> files = list();;) {
+    PLUCK_TRY(files);
+    const std::vector<fs::path> read = *std::move(files);
+    if (Result<> checked = check_files(config, readout, saved, read); checked || (files = list()) == read) {
+      return checked;
     }
   }
-  return {};
 }
 
 void drop_claims(const Config& config, uint32_t readout) {
