@@ -23,11 +23,18 @@ namespace pluck {
 namespace {
 
 constexpr ptrdiff_t most_undead = 16;
+/// On a busy machine a sound process needs a while to go too, and a reader may end one for each core at once.
+constexpr Duration time_to_go = 10s;
+
+struct Killed {
+  std::string subject;
+  Instant at;
+};
 
 struct Workers {
   std::mutex mutex;
   std::string program = "pluck";
-  std::map<pid_t, std::string> killed;  ///< With their subjects.
+  std::map<pid_t, Killed> killed;
 };
 
 /// It is never destroyed, since threads that were left behind may outlast main().
@@ -112,10 +119,12 @@ Result<> WorkerLine::receive(std::span<std::byte> body) const {
   return fill(body);
 }
 
-Result<> WorkerProcess::check_may_spawn(const std::string& subject) {
+Result<> WorkerProcess::check_may_spawn(const std::string& subject, Instant now) {
   const std::scoped_lock lock(workers().mutex);
   std::erase_if(workers().killed, [](const auto& worker) { return has_gone(worker.first); });
-  const auto undead = std::ranges::count(workers().killed | std::views::values, subject);
+  const auto undead = std::ranges::count_if(workers().killed | std::views::values, [&](const Killed& killed) {
+    return killed.subject == subject && now - killed.at > time_to_go;
+  });
   return undead < most_undead ? Result<>() : failure("{} worker processes hang in a mount", undead);
 }
 
@@ -190,7 +199,7 @@ void WorkerProcess::end(Duration patience) {
   }
   if (is_there) {
     const std::scoped_lock lock(workers().mutex);
-    workers().killed[pid] = subject_;
+    workers().killed[pid] = {subject_, std::chrono::steady_clock::now()};
   }
 }
 

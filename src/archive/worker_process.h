@@ -48,7 +48,7 @@ class WorkerProcess {
   /// Runs `work` in a copy of this process, which must have no other threads. `output` is its standard error.
   static Result<std::unique_ptr<WorkerProcess>> fork(absl::FunctionRef<void(WorkerLine)> work, int output);
   /// Fails, as spawn() then does, if too many have been left behind on that subject.
-  static Result<> check_may_spawn(const std::string& subject);
+  static Result<> check_may_spawn(const std::string& subject, Instant now = std::chrono::steady_clock::now());
 
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
