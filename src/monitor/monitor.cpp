@@ -68,7 +68,10 @@ Report Monitor::report(const Activity& recent) const {
   Report report{
       .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(recent), .alarms = losses_.alarms()};
   report.metrics.push_back({std::string(age_metric), seconds(world_.now() - started_at_)});
-  report.metrics.push_back({std::string(starting_metric), is_cluster_starting_ ? 1.0 : 0.0});
+  report.metrics.push_back({std::string(starting_metric), start_ended_at_ ? 0.0 : 1.0});
+  if (start_ended_at_) {
+    report.metrics.push_back({std::string(since_start_metric), seconds(world_.now() - *start_ended_at_)});
+  }
   report.metrics.push_back(
       {std::string(aftermath_metric), static_cast<double>(aftermath_.symptoms().to_ulong())});
   return report;
@@ -125,9 +128,11 @@ void Monitor::finish_poll() {
   status_ = poll_.result();
   status_->refusal = world_.refusal();
   own_report() = report(trends_.recent());
-  is_cluster_starting_ = is_cluster_starting_ && is_starting(*status_, config_);
-  next_poll_ = polled_at_ + (is_cluster_starting_ ? interval_for(config_, interval_at_start) : interval_);
-  if (!is_cluster_starting_) {
+  if (!start_ended_at_ && !is_starting(*status_, config_)) {
+    start_ended_at_ = world_.now();
+  }
+  next_poll_ = polled_at_ + (start_ended_at_ ? interval_ : interval_for(config_, interval_at_start));
+  if (start_ended_at_) {
     // The leader answers at the start of a poll, however long others keep it waiting.
     trends_.add(polled_at_, *status_);
   }

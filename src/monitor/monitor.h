@@ -39,7 +39,7 @@ class Monitor final : public Machine {
   SocketWorld& world_;
   const Config& config_;
   Instant started_at_;
-  bool is_cluster_starting_ = true;
+  std::optional<Instant> start_ended_at_;  ///< That of the cluster.
   Duration interval_;
   StatusPoll poll_;
   bool is_polling_ = false;

@@ -88,9 +88,13 @@ bool was_just_started(const ClusterStatus& status, const Config& config) {
 bool is_starting(const ClusterStatus& status, const Config& config) {
   const LogState* const state = log_state(status);
   const bool is_at_work = status.leader && status.not_answering.empty() && status.not_ready.empty();
+  // The monitor's word counts only if the other answers cannot be from before the start's end.
+  const std::optional<double> since_end = find_trend(status, config, since_start_metric);
+  const bool has_ended = find_trend(status, config, starting_metric) == 0 &&
+                         (!since_end || *since_end >= seconds(status.during.size()));
   return was_just_started(status, config) && !is_at_work &&
          (state == nullptr || state->phase == RunPhase::stopped) &&
-         !(status.trigger && status.trigger->unknown_end) && find_trend(status, config, starting_metric) != 0;
+         !(status.trigger && status.trigger->unknown_end) && !has_ended;
 }
 
 RecentRefusals::RecentRefusals(const ClusterStatus& status, const Config& config)

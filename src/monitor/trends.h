@@ -33,6 +33,7 @@ inline constexpr std::string_view accepted_metric = "recent_accepted_triggers";
 inline constexpr std::string_view saved_rate_metric = "recent_saved_hertz";
 inline constexpr std::string_view inflow_metric = "saved_bytes_per_second";
 inline constexpr std::string_view starting_metric = "cluster_starting";
+inline constexpr std::string_view since_start_metric = "since_cluster_start_seconds";
 inline constexpr std::string_view until_full_metric = "until_full_seconds";
 std::string refused_metric_for(RefusalReason reason);
 inline constexpr size_t refusal_reasons = static_cast<size_t>(last_of(RefusalReason{})) + 1;

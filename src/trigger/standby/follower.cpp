@@ -16,6 +16,13 @@ constexpr Duration longest_usual_lag = 3s;
 /// A sweep visits all slices of the keys.
 constexpr uint64_t pages_between_sweeps = 8;
 
+/// One that has no page loses nothing by it, and is as current as before.
+void empty(Ledger& ledger) {
+  const std::optional<Instant> current_at = ledger.head ? std::nullopt : ledger.current_at;
+  ledger = {};
+  ledger.current_at = current_at;
+}
+
 /// The settings that stand in for lost ones may be of a smaller detector.
 void give_up_on_absent_modules(Ledger& ledger) {
   for (const Trigger* next = ledger.unsaved.first(); next != nullptr;) {
@@ -144,7 +151,7 @@ Result<> Follower::on_head(const Page& page) {
   target_ = page;
   const PageNumber known = ledger_.header.number;
   if (!ledger_.head || known >= page.header.number || known + 1 < whole_from(page.header.state)) {
-    ledger_ = {};
+    empty(ledger_);
   } else if (page.header.number - known <= max_lag) {
     read_on();
     return {};
@@ -195,7 +202,7 @@ void Follower::on_start(PageNumber first) {
 
 void Follower::start_afresh_from(PageNumber first) {
   const bool has_holes = ledger_.has_holes;
-  ledger_ = {};
+  empty(ledger_);
   ledger_.has_holes = has_holes;
   ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
   ledger_.keys.doubt(skipped_times_);

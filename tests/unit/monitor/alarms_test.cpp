@@ -235,6 +235,10 @@ TEST_F(Alarms, AStartIsExcusedUntilItIsOverOrARunSuffers) {
   EXPECT_THAT(alarms(), ElementsAre(StartsWith("storage_trouble")));
   set_trend(starting_metric, 0);
   EXPECT_EQ(alarms().size(), 3);
+  set_trend(since_start_metric, 0.5);  // The other answers may be older than that.
+  EXPECT_EQ(alarms().size(), 1);
+  set_trend(since_start_metric, 1.5);
+  EXPECT_EQ(alarms().size(), 3);
   set_trend(starting_metric, 1);
   set_trend(age_metric, 200);
   EXPECT_EQ(alarms().size(), 3);

@@ -62,6 +62,15 @@ TEST_F(FollowerTest, FreedPagesAreNotReadAndTheirDecisionsAreNotTakenForNew) {
       ledger.keys.rules_out(DecisionId::of(FakeLog::accepted(0, samples(9'000'000, 9'000'010)).decision)));
 }
 
+TEST_F(FollowerTest, OneThatKeptUpWithAnEmptyLogStillDoesWhileItReadsTheFirstPages) {
+  EXPECT_TRUE(follower_.advance_to(std::nullopt, now_));
+  write(3);
+  while (!follower_.advance_to(log_.head, now_)) {
+    ASSERT_TRUE(follower_.keeps_up(now_));
+    ASSERT_TRUE(log_.blobs.serve_round());
+  }
+}
+
 TEST_F(FollowerTest, ItDoesNotKeepUpByReachingAHeadThatIsLongOutOfDate) {
   write(10);
   EXPECT_FALSE(follower_.keeps_up(now_));
