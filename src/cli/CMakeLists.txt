@@ -18,6 +18,10 @@ target_link_libraries(pluck PRIVATE
   pluck_trigger
   pluck_verify
 )
+# Each start would otherwise relocate millions of the sanitizers' pointers, and the tests start it thousands of times.
+if(PLUCK_SANITIZE)
+  target_link_options(pluck PRIVATE -no-pie)
+endif()
 
 # The header is written at each build, and now too, since the linter reads it before anything is built.
 set(version_header ${CMAKE_CURRENT_BINARY_DIR}/generated/built_version.h)
