@@ -136,7 +136,7 @@ class RealEtcdTest : public testing::Test, Machine {
   std::unique_ptr<Register> etcd = connect_etcd(*world, config, "here").value();
   std::array<pid_t, 3> nodes{};
   std::array<bool, 3> is_ready{};
-  std::vector<std::string> alarms;
+  std::array<std::vector<std::string>, 3> alarms;
   std::string value;
   int writes = 0;
 
@@ -144,7 +144,7 @@ class RealEtcdTest : public testing::Test, Machine {
   bool on_message(Peer peer, const Message& message) override {
     dispatch<Report>(message, [&](const Report& report) {
       is_ready.at(peer.value) = report.ready;
-      alarms = report.alarms;
+      alarms.at(peer.value) = report.alarms;
     });
     return true;
   }
@@ -267,7 +267,8 @@ TEST_F(RealEtcdTest, TwoNodesGoOnOnlyOnceTheThirdIsRetired) {
   kill_node(1);
   start(1);
   EXPECT_TRUE(stays_down());
-  EXPECT_THAT(alarms, testing::ElementsAre(testing::HasSubstr("pluck retire etcd-0")));
+  const auto advises = testing::Matches(testing::ElementsAre(testing::HasSubstr("pluck retire etcd-0")));
+  EXPECT_TRUE(wait_for([&] { return advises(alarms[1]) && advises(alarms[2]); }));
   world->send(Peer{2}, RetireEtcd{0});
   ASSERT_TRUE(starts_afresh());
 
