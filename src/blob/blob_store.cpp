@@ -113,7 +113,7 @@ class RemoteBlobStore final : public BlobStore {
 
   bool can_store(BlobKind kind) const override {
     view_.watch_closely();
-    return view_.can_store(kind);
+    return view_.can_store(kind) && (kind != BlobKind::pack || !writer_.is_blocked());
   }
 
   uint64_t free_bytes() const override {

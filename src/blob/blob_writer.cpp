@@ -271,12 +271,19 @@ void BlobWriter::place_waiting() {
   }
 }
 
+bool BlobWriter::is_pack_for_other_host(StorageId node, const Flight& flight) const {
+  return flight.put.urgency != pages && !view_.is_local(node);
+}
+
 void BlobWriter::on_done(StorageId node, const PutDone& done) {
   Target& target = targets_[node.value];
   const auto flight = target.flights.extract(done.request);
   if (flight.empty()) {
     third_copier_.on_done(node, done);
     return;
+  }
+  if (is_pack_for_other_host(node, flight.mapped())) {
+    blocked_.clear();
   }
   Window& window = target.windows[flight.mapped().put.urgency];
   if (done.stored == StorageOutcome::yes) {
@@ -285,6 +292,7 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
   } else if (const Key key = flight.mapped().put;
              done.stored == StorageOutcome::released && key.urgency != pages) {
     waiting_.erase(key);
+    blocked_.erase(key);
     if (const auto unwanted = puts_.extract(key)) {
       unwanted.mapped().done(std::nullopt);
     }
@@ -303,6 +311,9 @@ void BlobWriter::on_close(StorageId node, Peer peer) {
   std::map<uint64_t, Flight>& flights = targets_[node.value].flights;
   for (const auto& [request, flight] : std::exchange(flights, {})) {
     if (flight.peer == peer) {
+      if (flight.overdue && is_pack_for_other_host(node, flight) && puts_.contains(flight.put)) {
+        blocked_.insert(flight.put);
+      }
       land(node, flight, false);
     } else {
       flights.emplace(request, flight);
@@ -350,6 +361,7 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
     return false;
   }
   waiting_.erase(entry->first);
+  blocked_.erase(entry->first);
   Put put = std::move(puts_.extract(entry).mapped());
   std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
   put.done(put.ref);

@@ -67,6 +67,10 @@ class BlobWriter {
     unheard_by_leader_ = unheard;
   }
 
+  /// Whether a connection has broken under an overdue copy of a pack that still waits, and no other host has
+  /// answered for a pack since. On a host that drops large packets, each new connection carries heartbeats.
+  bool is_blocked() const { return !blocked_.empty(); }
+
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
   /// What the node has acknowledged of unfinished puts no longer counts (holder_watch.h).
@@ -148,6 +152,7 @@ class BlobWriter {
   bool place(Key key, Put& put);
   void place_waiting();
 
+  bool is_pack_for_other_host(StorageId node, const Flight& flight) const;
   void land(StorageId node, const Flight& flight, bool stored);
   bool finish_if_stored(Puts::iterator entry);
   void note_delay(StorageId node, const Flight& flight);
@@ -162,6 +167,7 @@ class BlobWriter {
   uint64_t next_request_ = 0;
   Puts puts_;
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
+  std::set<Key> blocked_;  ///< For is_blocked().
   std::vector<Target> targets_;
   std::vector<StorageId> spared_;
   std::vector<StorageId> unheard_by_leader_;

@@ -10,6 +10,26 @@ namespace {
 constexpr size_t small_message = 900;
 constexpr Duration window = 90ms;
 
+Config whole_modules_config() {
+  Config config = folded_config();
+  config.layout = LinkLayout::by_module;
+  config.detector.modules = 6;
+  config.selection.weights.resize(6, 1);
+  return config;
+}
+
+/// So many that a builder always has one left to try, which answers its heartbeats.
+Config with_many_storage_nodes(Config config) {
+  std::vector<Node> nodes = small_config({.readouts = 6, .builders = 6, .storage = 24}).nodes;
+  for (Node& node : nodes) {
+    if (const std::span<const Node> before = config.nodes_of(node.role); node.index < before.size()) {
+      node.host = before[node.index].host;
+    }
+  }
+  config.nodes = std::move(nodes);
+  return config;
+}
+
 class Limping : public Scenario {
  protected:
   struct Outcome {
@@ -36,6 +56,7 @@ class Limping : public Scenario {
   }
 
   void lose_and_mend_first_host(Trial& trial);
+  void name_each_host_by_one_trigger(Trial& trial);
 
   static std::vector<const Node*> nodes_of_host(const Trial& trial, uint32_t host) {
     return {&trial.node(Role::readout, host), &trial.node(Role::builder, host),
@@ -79,15 +100,44 @@ TEST_P(Limping, AStripedHostThatDropsLargePacketsIsGivenUpInBoundedTimeAndTakenB
 }
 
 TEST_P(Limping, SoIsAHostWithWholeModules) {
-  Config config = folded_config();
-  config.layout = LinkLayout::by_module;
-  config.detector.modules = 6;
-  config.selection.weights.resize(6, 1);
-  lose_and_mend_first_host(begin(config));
+  lose_and_mend_first_host(begin(whole_modules_config()));
 }
 
 TEST_P(Limping, SoIsAHostWithoutABuilder) {
   lose_and_mend_first_host(begin(small_config({.readouts = 4})));
+}
+
+/// The builder beside the node gets its samples but cannot store them, and no other job shows it up.
+void Limping::name_each_host_by_one_trigger(Trial& trial) {
+  trial.cluster.network.conditions.give_up = 2500ms;
+  std::vector<uint32_t> failing;
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    dispatch<TriggerStatus>(messages.front(), [&](const TriggerStatus& status) {
+      failing = status.leading ? status.failing_readouts : failing;
+    });
+    tap(from, to, messages);
+  };
+  const SalvageCommand asker(trial.cluster.network, trial.config);
+  for (const uint32_t host : {1, 2, 0}) {
+    trial.faults.drop_large_packets(trial.node(Role::readout, host).host, small_message, 1h);
+    const ModuleId own = trial.config.detector.module_of(trial.config.links_of_readout(host).front());
+    const Attempt& lone = trial.submit(decision(module(own.value), 0s, window));
+    trial.run_for(8s);
+    EXPECT_THAT(failing, testing::ElementsAre(host));
+    trial.faults.heal();
+    EXPECT_EQ(answered(lone).complete, true);
+    trial.run_for(5s);
+  }
+  trial.cluster.network.tap = tap;
+}
+
+TEST_P(Limping, OneTriggerIsEnoughToNameAStripedHostThatDropsLargePackets) {
+  name_each_host_by_one_trigger(begin(with_many_storage_nodes(folded_config())));
+}
+
+TEST_P(Limping, OneTriggerIsEnoughToNameAHostWithWholeModules) {
+  name_each_host_by_one_trigger(begin(with_many_storage_nodes(whole_modules_config())));
 }
 
 TEST_P(Limping, AHostThatDropsLargePacketsForLessThanTheBufferLosesNothing) {

@@ -232,6 +232,25 @@ TEST_F(Placement, FurtherNodesStandInUntilThePartnersAreBack) {
   EXPECT_EQ(connections(), 9);
 }
 
+TEST_F(Placement, ABuilderWhosePackReachesNoOtherHostCannotStoreUntilItDoes) {
+  const auto can_store = [&] { return storage.client->blobs->can_store(BlobKind::pack); };
+  storage.network.conditions.give_up = 2500ms;
+  storage.network.set_largest_message("host-0", 1200);
+  const Blob& blob = storage.start_put(pack_of(1), 5000);
+  storage.loop.run_for(4s);
+  EXPECT_FALSE(storage.loop.run_until(can_store, 20s));
+  storage.network.set_largest_message("host-0", SIZE_MAX);
+  EXPECT_TRUE(storage.loop.run_until([&] { return blob.ref && can_store(); }, 3s));
+}
+
+TEST_F(Placement, ABuilderCanStoreThoughItsConnectionToOnePartnerBreaks) {
+  storage.network.conditions.give_up = 2500ms;
+  storage.network.set_largest_message(fmt::format("host-{}", *partners.begin()), 1200);
+  write(100);
+  const auto cannot_store = [&] { return !storage.client->blobs->can_store(BlobKind::pack); };
+  EXPECT_FALSE(storage.loop.run_until(cannot_store, 10s));
+}
+
 TEST_F(Placement, TheAssuredRoomIsThereEvenIfItIsAllOnTwoNodesOfTheWritersGroup) {
   for (uint32_t node = 0; node < storage.size(); ++node) {
     storage.disks[node].conditions.capacity = node == 8 || node == 9 || node >= hosts ? 24U << 20 : 1U << 20;
