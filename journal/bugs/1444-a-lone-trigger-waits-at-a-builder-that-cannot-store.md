@@ -13,6 +13,7 @@ In both runs that were kept, the host's own storage node got the pack twice, abo
 Nothing else ends the wait. The leader takes a builder for stuck only when others finish later jobs. A batch of one part, as such a retry is, has no deadline, and waits for its helper even after its own attempt has failed. So no report said that the readout node had left a request unanswered.
 
 It gets worse with the size of the cluster. In the simulator, with a lone trigger, the host was not named within 100 s in 0 of 24 cases with 9 storage nodes, 1 of 24 with 12, and 16 of 24 with 24.
+With real processes on 18 data hosts, the alarm did not come within 30 s in 4 of 4 runs. With the fix it came after 4.5 to 4.9 s in 4 of 4.
 
 **Wrong guess.** That the leader hands the job to that builder again and again. The pack would then have been stored there more than twice.
 
