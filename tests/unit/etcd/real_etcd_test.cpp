@@ -268,7 +268,7 @@ TEST_F(RealEtcdTest, TwoNodesGoOnOnlyOnceTheThirdIsRetired) {
   start(1);
   EXPECT_TRUE(stays_down());
   const auto advises = testing::Matches(testing::ElementsAre(testing::HasSubstr("pluck retire etcd-0")));
-  EXPECT_TRUE(wait_for([&] { return advises(alarms[1]) && advises(alarms[2]); }));
+  EXPECT_TRUE(wait_for([&] { return advises(alarms[1]) && advises(alarms[2]); }, 3s));
   world->send(Peer{2}, RetireEtcd{0});
   ASSERT_TRUE(starts_afresh());
 
