@@ -308,8 +308,7 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
     return have_written(volume, {*attempt, std::move(packs)}, files);
   };
   VolumeFiller filler(volume, held_, options_, attempt != nullptr ? deal : nullptr);
-  const Result<WalkedVolume> walked =
-      walk_volume(client_, run_, {id(), manifest.pages, plan_.triggers, report_.has_samples}, filler);
+  const Result<WalkedVolume> walked = walk(filler);
   PLUCK_TRY(walked);
   PLUCK_TRY(filler.finish(files));
   std::ranges::copy(walked->lost_packs, std::back_inserter(lost_packs_));
@@ -330,6 +329,22 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
   report_.losses = manifest.losses;
   volume.set_manifest(manifest);
   return true;
+}
+
+Result<WalkedVolume> VolumeArchiver::walk(BlobTaker& taker) {
+  VolumeExtent extent{id(), plan_.manifest.pages, plan_.triggers, report_.has_samples};
+  if (!is_of_dumps() || !last_ || !state_.volumes.archived.contains(id())) {
+    return walk_volume(client_, run_, extent, taker);
+  }
+  Result<std::map<PageNumber, Page>> archived = find_archived_pages(client_, run_, extent);
+  PLUCK_TRY(archived);
+  extent.archived_pages = std::move(*archived);
+  Result<WalkedVolume> walked = walk_volume(client_, run_, extent, taker);
+  // A record that is not found names no pack, so the volume would seem to lack none (S9).
+  if (walked && walked->lost_pages.empty() && length_of(walked->saved) < last_->records) {
+    return failure("the record of a dump cannot be read in the folders to which its volume was archived");
+  }
+  return walked;
 }
 
 Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& share,

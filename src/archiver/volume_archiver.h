@@ -93,6 +93,7 @@ class VolumeArchiver {
   Result<> fill_with_hosts(VolumePair& volume, const VolumeAttempt& attempt);
   /// Adds to `files`. Says whether there is anything for a manifest, which it has then set.
   Result<bool> fill(VolumePair& volume, std::vector<VolumeFile> files, const VolumeAttempt* attempt);
+  Result<WalkedVolume> walk(BlobTaker& taker);
   Result<> have_written(VolumePair& volume, const WriteShare& share, std::vector<VolumeFile>& files);
   Result<> report_as_it_is();
   Result<> note(const WalkedVolume& walked, VolumeManifest& manifest);

@@ -25,7 +25,7 @@ class Walk final : public VolumeWalk {
 
   Result<bool> advance() override {
     const Result<bool> fetched = fetch_.advance([this]() -> Result<> {
-      for (std::optional<Page> page; fetch_.has_room() && (page = scan_.next());) {
+      for (std::optional<Page> page; fetch_.has_room() && (page = next_page());) {
         PLUCK_TRY(page->body().and_then([&](PageBody body) { return note(*page, std::move(body)); }));
       }
       for (std::optional<BlobRef> blob; fetch_.has_room() && (blob = dump_blobs_.next());) {
@@ -44,7 +44,7 @@ class Walk final : public VolumeWalk {
     if (const std::optional<Error> error = scan_.error()) {
       return tl::unexpected(*error);
     }
-    return scan_.finished() && dump_blobs_.idle() && *fetched;
+    return scan_.finished() && extent_.archived_pages.empty() && dump_blobs_.idle() && *fetched;
   }
 
   WalkedVolume walked() && override {
@@ -64,6 +64,19 @@ class Walk final : public VolumeWalk {
   }
 
   bool is_of_dumps() const { return is_dump_volume(number_of(extent_.id)); }
+
+  std::optional<Page> next_page() {
+    std::map<PageNumber, Page>& archived = extent_.archived_pages;
+    std::optional<Page> page = scan_.next();
+    if (!page && scan_.finished() && !archived.empty()) {
+      page = archived.begin()->second;
+      walked_.lost_pages.remove({page->header.number, page->header.number + 1});
+    }
+    if (page) {
+      archived.erase(page->header.number);
+    }
+    return page;
+  }
 
   /// Leaves the body with the entries that count for this volume.
   void sort_out_dumps(PageBody& body) {
@@ -182,6 +195,20 @@ Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const Volum
   Result<bool> finished = false;
   client.work_until([&] { return (finished = walk->advance()).value_or(true); });
   return finished.map([&](bool /*is_finished*/) { return std::move(*walk).walked(); });
+}
+
+Result<std::map<PageNumber, Page>> find_archived_pages(Client& client, const RunInfo& run,
+                                                       const VolumeExtent& extent) {
+  std::map<PageNumber, Page> pages;
+  std::optional<Result<>> found;
+  const auto take = [&](const Page& page) {
+    if (extent.pages.contains(page.header.number)) {
+      pages.try_emplace(page.header.number, page);
+    }
+  };
+  client.blobs_of(run).find_dump_pages({{extent.triggers}}, take, [&](const Result<>& all) { found = all; });
+  client.work_until([&] { return found.has_value(); });
+  return found.value().map([&] { return std::move(pages); });
 }
 
 RangeSet<BlobId> packs_to_spare(std::span<const BlobRef> lost_packs) {

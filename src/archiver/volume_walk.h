@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "client/client.h"
 #include "records/livetime.h"
@@ -42,6 +43,9 @@ struct VolumeExtent {
   Range<PageNumber> pages;
   Range<uint64_t> triggers;
   bool with_packs = true;
+  /// Those with its records, if it is a volume of dumps and is archived. They may lie beyond the run's other
+  /// volumes, where a scan of the run finds no page that has been freed.
+  std::map<PageNumber, Page> archived_pages;
 };
 
 /// Reads the pages, and gives the taker those that it lacks, and likewise the packs of the triggers' records,
@@ -64,6 +68,10 @@ class VolumeWalk {
 /// The same, as a blocking call.
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker);
+
+/// For VolumeExtent::archived_pages.
+Result<std::map<PageNumber, Page>> find_archived_pages(Client& client, const RunInfo& run,
+                                                       const VolumeExtent& extent);
 
 /// Has all that the storage nodes must keep, should they get it, of a volume that lacks these.
 RangeSet<BlobId> packs_to_spare(std::span<const BlobRef> lost_packs);

@@ -5,12 +5,15 @@ import shutil
 
 import pytest
 
+from checker.detector import Detector
 from checker.records import gaps
 from harness import blobs
-from harness.archives import archive, folders
+from harness.archives import archive, folders, manifest
+from harness.histories import SMALL
 from harness.waiting import eventually
 from test_archivers import ARCHIVE, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
 from test_holes import cold_start_without
+from test_only_verified_data_is_freed import with_storage_down
 from test_using_dumps import PATIENT
 
 
@@ -81,3 +84,47 @@ def test_a_lost_head_and_twin_cost_no_earlier_samples(running):
     eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
     for source in ((), ("--archive", pair[1])):
         assert cluster.objects("get", "--run", 1, 1, "--with-damaged", *source, expect=None) == [record]
+
+
+@pytest.mark.parametrize("is_accepted", [False, True], ids=["by the archivers", "after an accepted loss"])
+def test_a_pack_that_returns_is_archived_though_its_dump_was_saved_in_the_next_run(
+    archiving, is_accepted  # noqa: F811
+):
+    cluster, pair = archiving(**{**SMALL, "detector": Detector(modules=2, sample_period_ns=100_000)})
+    away = pair[1].rename(cluster.root / "away")
+    cluster.pluck("dump", "--before", 0, "--after", 3, "--no-wait")
+    cluster.pluck("run", "roll")
+    eventually(lambda: cluster.status()["dumps"] == [], "the dump to be saved")
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    (record,) = cluster.objects("get", "--run", 1, 1)
+
+    def dump_files():
+        return list(cluster.root.glob("state/*/blobs/run1-*-v21474836*"))
+
+    restart = cluster.kill(*cluster.names("storage"))
+    backup = {file: file.read_bytes() for file in dump_files()}
+    for file in backup:
+        file.unlink()
+    restart()
+    cluster.wait_until_healthy()
+    away.rename(pair[1])
+    wait_until_archived(cluster, 2)
+    (volume,) = eventually(
+        lambda: [each for each in pair[0].glob("run-000001/dump-*") if not each.suffix], "the dump's volume"
+    )
+    saved_in = manifest(volume)["pages"]["begin"]
+    eventually(lambda: min(blobs.pages(cluster), default=0) > saved_in, "the dump's page to be freed")
+    wait_for_alarm(cluster, "archived without some lost data")
+    if is_accepted:
+        archive(cluster, pair, "--accept-losses")
+        wait_until_archived(cluster)
+
+    with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), backup)
+    if is_accepted:
+        wait_for_alarm(cluster, "came back after its loss was accepted")
+        archive(cluster, pair, "--accept-losses")
+    eventually(lambda: not dump_files(), "the packs to go")
+    for folder in pair:
+        is_the_same = cluster.objects("get", "--archive", folder, "--run", 1, 1) == [record]
+        assert is_the_same
