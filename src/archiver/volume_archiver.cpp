@@ -382,8 +382,11 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
     const Result<Head> head = client_.head();
     PLUCK_TRY(head);
     const LogState& now = head->state;
-    const bool misses_freed_pages =
-        whole_ == 0 && walked.lost_pages.overlaps(Range<PageNumber>{{}, now.first_page});
+    // Those after a roll may have been given up along with the run before.
+    const RangeSet<PageNumber> missed = now.volumes.archived.contains(id())
+                                            ? walked.lost_pages
+                                            : walked.lost_pages - now.volumes.freed.given_up_pages;
+    const bool misses_freed_pages = whole_ == 0 && missed.overlaps(Range<PageNumber>{{}, now.first_page});
     if (misses_freed_pages && state_.volumes.archived.contains(id())) {
       return archived_elsewhere(state_, run_.number);
     }
