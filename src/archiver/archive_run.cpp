@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "archive/archive_folder.h"
+#include "archiver/shared_pages.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "core/wording.h"
@@ -218,9 +219,12 @@ class RunArchiver {
       }
     }
     if (options_.accept_losses) {
-      log.given_up = (report_.losses.pages & own) - log.pages - state_.archived_pages;
+      // Even if another run's volume has them, since this run's readers do not look there.
+      log.given_up = (report_.losses.pages & own) - log.pages -
+                     (report_.was_freed ? state_.archived_pages : RangeSet<PageNumber>());
     }
     log.pages = (log.pages & own) - (state_.archived_pages - state_.volumes.freed.given_up_pages);
+    log.pages = log.pages - spared_for_other_runs(client_, run_, state_, log.pages);
     log.pages.add(log.given_up);
     if (is_archived_in_part(state_, run_.number) &&
         (!is_left_to_this() || is_wholly_archived(state_, run_.number))) {

@@ -4,6 +4,7 @@
 
 #include "archiver/attempt_folders.h"
 #include "archiver/blob_fetch.h"
+#include "archiver/shared_pages.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "log/archive_places.h"
@@ -134,6 +135,8 @@ class TaskDoer {
     PLUCK_TRY(archiver.check_two_copies());
     PLUCK_TRY(dumps.check_two_copies());
     report(archiver, *run);
+    RangeSet<PageNumber>& pages = result_.verified.log.pages;
+    pages = pages - spared_for_other_runs(*client_, *run, head->state, pages);
     if (owes_dumps) {
       // A dump is listed if it is saved after its run's first volume was opened.
       const bool is_cut = job.kind == ArchiveJob::Kind::volume;

@@ -423,7 +423,7 @@ void doubt_earlier_releases(LogState& state) {
 void note_archived_pages(LogState& state, const ArchivedLog& archived) {
   RangeSet<PageNumber>& given_up = state.volumes.freeable.given_up_pages;
   given_up = given_up - (archived.pages - archived.given_up);
-  given_up.add(archived.given_up - state.archived_pages);
+  given_up.add(archived.given_up);
   given_up.coarsen(max_lost_ranges);
   repeat_accepted_losses(state.volumes);
   state.archived_pages.add(archived.pages);

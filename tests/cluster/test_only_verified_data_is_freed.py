@@ -2,13 +2,16 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 
+from checker.detector import SECOND
 from harness import blobs, processes
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
-from harness.histories import SMALL, save
-from harness.waiting import eventually
+from harness.client import decision
+from harness.histories import GOSSIP_S, SMALL, save
+from harness.waiting import eventually, now
 from test_archivers import (  # noqa: F401
     ARCHIVE,
     SHORT_VOLUMES,
@@ -198,6 +201,65 @@ def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(r
     eventually(lambda: min(blobs.pages(cluster)) > lost.page, "the page to go, now that it is archived")
     for source in ((), *(("--archive", folder) for folder in pair)):
         assert cluster.objects(*get, *source) == records
+
+
+def overlapping_runs(running):
+    """It is down. Run 1's record is saved in run 2. Also gives the pages from the roll until then."""
+    cluster = running(**SMALL)
+    client = cluster.client([decision("early", now() + 3 * SECOND, send=0)])
+    eventually(lambda: client.heard("accepted"), "its acceptance")
+    before = max(blobs.pages(cluster))
+    cluster.pluck("run", "roll")
+    save(cluster, "next", 1)
+    assert [outcome.result for outcome in client.finish()] == ["saved"]
+    eventually(lambda: cluster.objects("runs")[0]["phase"] == "stopped", "run 1 to stop")
+    shared = range(before + 1, max(blobs.pages(cluster)) + 1)
+    save(cluster, "late", 6)
+    cluster.stop_run()
+    records = {run: cluster.objects("get", "--run", run, "--from", 1) for run in (1, 2)}
+    cluster.down()
+    return cluster, records, [page for number, page in blobs.pages(cluster).items() if number in shared]
+
+
+@pytest.mark.parametrize(
+    "order", [(1, 2), (2, 1), (1,)], ids=["in order", "from the last", "the last was archived whole"]
+)
+def test_pages_of_a_roll_that_return_give_both_runs_their_records_back(running, order):
+    cluster, records, lost = overlapping_runs(running)
+    pair = folders(cluster)
+    if 2 not in order:
+        cluster.up()
+        archive(cluster, pair, run=2)
+        cluster.down()
+        numbers = {page.page for page in lost}
+        lost = [page for page in blobs.stored_blobs(cluster) if page.page in numbers]
+    files = {blob.places[0][0] for blob in (*lost, *blobs.packs(cluster, 1), *blobs.packs(cluster, 2))}
+    backup = {file: file.read_bytes() for file in files}
+    for page in lost:
+        page.destroy()
+    cluster.up()
+    for run in sorted(order, reverse=True):
+        archive(cluster, pair, "--accept-losses", run=run)
+    eventually(lambda: not any(file.exists() for file in files), "the runs to be freed")
+    with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
+    for run in order:
+        time.sleep(GOSSIP_S)
+        archive(cluster, pair, "--accept-losses", run=run)
+    for run in order:
+        are_the_same = cluster.objects("get", "--run", run, "--from", 1, "--archive", pair[0]) == records[run]
+        assert are_the_same
+
+
+def test_a_run_is_archived_though_its_first_pages_were_given_up_with_the_run_before(running):
+    cluster, _, lost = overlapping_runs(running)
+    for page in lost:
+        page.destroy()
+    cluster.up()
+    archive(cluster, pair := folders(cluster), "--accept-losses")
+    time.sleep(SMALL["detector"].buffer_s + 2 + GOSSIP_S)  # Until then its pages are kept for retries.
+    archive(cluster, pair, "--accept-losses", run=2)
+    listed = cluster.objects("list", "--run", 2, "--archive", pair[0], expect=None)
+    assert {f"late{n}" for n in range(6)} <= {record["key"] for record in listed}
 
 
 def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811
