@@ -51,23 +51,27 @@ Result<> RecordFollower::begin_at(RunNumber first) {
   if (!watch && !options_.from_now) {
     return pass_over(first, watch.error());
   }
+  if (!watch && is_archive_to_blame(first, watch.error())) {
+    return skip_to_now(first);
+  }
   PLUCK_TRY(watch);
   PLUCK_TRY(query_.check_fits(watch->run()));
   if (options_.from_now) {
-    return skip_to_now(*watch);
+    return watch->check_can_follow().and_then([&] { return skip_to_now(first); });
   }
+  PLUCK_TRY(note_history(watch->run().lineage, watch->run().head_place));
   follow(std::move(*watch));
   return {};
 }
 
-Result<> RecordFollower::skip_to_now(const RunWatch& latest) {
-  PLUCK_TRY(latest.check_can_follow());
+Result<> RecordFollower::skip_to_now(RunNumber latest) {
   if (is_archive_) {
     listed_runs_.clear();
     return {};
   }
-  const Result<Head> head = reader_.head_for(latest.run());
+  const Result<Head> head = reader_.head_for({.number = latest});
   PLUCK_TRY(head);
+  PLUCK_TRY(note_history(head->state.lineage, head->place));
   const LogState& state = head->state;
   RangeSet<RunNumber> unfinished = state.draining;
   unfinished.add({state.run, has_stopped(state, state.run) ? state.run : state.run + 1});
@@ -106,14 +110,13 @@ Result<bool> RecordFollower::follow_next_run() {
     return false;
   }
   if (!is_archive_ && listed_runs_.upper_bound(last_run_) == listed_runs_.end()) {
-    // Before the first run there is no latest one.
-    const Result<RunNumber> latest =
-        last_run_ == RunNumber{} ? RunNumber{max_run_number} : reader_.latest_run();
-    PLUCK_TRY(latest);
-    if (*latest > last_run_ + 1) {
+    const Result<Head> head = reader_.head_for({.number = last_run_});
+    PLUCK_TRY(head);
+    PLUCK_TRY(note_history(head->state.lineage, head->place));
+    if (const RunNumber latest = head->state.run; last_run_ == RunNumber{} || latest > last_run_ + 1) {
       PLUCK_TRY(list_runs());  // A salvage skips numbers.
     } else {
-      listed_runs_.insert(*latest);
+      listed_runs_.insert(latest);
     }
   }
   const auto next = listed_runs_.upper_bound(last_run_);
@@ -127,6 +130,7 @@ Result<bool> RecordFollower::follow_next_run() {
                       end == first + 1 ? "" : fmt::format(" to run {}", end - 1)));
   }
   if (Result<RunWatch> watch = RunWatch::open(reader_, *next)) {
+    PLUCK_TRY(note_history(watch->run().lineage, watch->run().head_place));
     follow(std::move(*watch));
   } else {
     PLUCK_TRY(pass_over(*next, watch.error()));
@@ -134,16 +138,34 @@ Result<bool> RecordFollower::follow_next_run() {
   return true;
 }
 
-Result<> RecordFollower::pass_over(RunNumber run, const Error& error) {
+Result<> RecordFollower::note_history(const Lineage& lineage, LogPlace head) {
+  if (is_archive_ || !is_placed(head)) {
+    return {};
+  }
+  const auto uses_numbers_again = [this](const Era& era) {
+    return era.first_run <= last_run_ && std::ranges::count(eras_, era) == 0;
+  };
+  if (!eras_.empty() && std::ranges::any_of(lineage.eras, uses_numbers_again)) {
+    return failure(
+        "the storage folders have been emptied or restored, so the numbers up to run {} are used again",
+        last_run_);
+  }
+  eras_ = lineage.eras;
+  return {};
+}
+
+bool RecordFollower::is_archive_to_blame(RunNumber run, const Error& error) {
   const auto has_left_the_nodes = [run](const Head& head) {
     return head.state.archived.contains(run) || is_wholly_archived(head.state, run);
   };
   // Any other failure of a cluster may be an outage, which says nothing about the run.
-  const bool archive_lacks_it =
-      is_archive_ ? error.kind != Error::Kind::bad_input && listed_runs_.contains(run)
-                  : error.kind == Error::Kind::lost &&
-                        reader_.head_for({.number = run}).map(has_left_the_nodes).value_or(false);
-  if (!archive_lacks_it) {
+  return is_archive_ ? error.kind != Error::Kind::bad_input && listed_runs_.contains(run)
+                     : error.kind == Error::Kind::lost &&
+                           reader_.head_for({.number = run}).map(has_left_the_nodes).value_or(false);
+}
+
+Result<> RecordFollower::pass_over(RunNumber run, const Error& error) {
+  if (!is_archive_to_blame(run, error)) {
     return tl::unexpected(error);
   }
   note_lack(tl::unexpected(error));

@@ -40,12 +40,16 @@ class RecordFollower {
   RecordFollower(Reader& reader, RecordQuery query, FollowOptions options);
 
   Result<> begin_at(RunNumber first);
-  Result<> skip_to_now(const RunWatch& latest);
+  Result<> skip_to_now(RunNumber latest);
   SavingOrder& follow(RunWatch watch);
   Result<> list_runs();
   /// Follows the next run if it may have a record before all that are known. Says whether there was one.
   Result<bool> follow_next_run();
-  /// For a run that cannot be opened. It fails unless the archive is to blame.
+  /// Fails if an era has begun that uses the numbers up to `last_run_` again.
+  Result<> note_history(const Lineage& lineage, LogPlace head);
+  /// For a run that cannot be opened.
+  bool is_archive_to_blame(RunNumber run, const Error& error);
+  /// It fails unless that is so.
   Result<> pass_over(RunNumber run, const Error& error);
   void note_lack(const Result<>& whole);
   Result<std::vector<Record>> look_up_some(SavingOrder& order);
@@ -56,6 +60,7 @@ class RecordFollower {
   std::map<RunNumber, SavingOrder> followed_;  ///< Until they are done.
   RunNumber last_run_;                         ///< That has been followed or passed over.
   PageNumber last_start_;                      ///< No later run of the same history begins before it.
+  std::vector<Era> eras_;                      ///< Of the cluster's latest head.
   RunNumber latest_seen_;                      ///< That the followed runs' pages have started.
   Instant ask_at_;
   size_t most_at_once_ = 1024;  ///< It follows the size of the records, which may have a megabyte of hits.

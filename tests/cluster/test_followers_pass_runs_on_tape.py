@@ -1,9 +1,14 @@
 """A follower tells of a run that has gone to tape, and gives all the rest."""
 
+import contextlib
 import threading
 
+import pytest
+
 from harness.archives import archive, folders
-from harness.histories import SMALL, save
+from harness.histories import SMALL, begin_anew, save
+from harness.known_bugs import known_bug, open_bug
+from test_freed_log import await_freed
 from test_python import pluck  # noqa: F401
 
 
@@ -51,3 +56,74 @@ def test_a_follower_passes_no_sound_run_for_an_outage_that_outlasts_its_patience
         assert runs == []
     back.join()
     assert [record.run for record in pluck.Cluster(cluster.config).follow_records(1)] == [1, 2]
+
+
+def take_run(cluster):
+    run = cluster.start_run()
+    save(cluster, f"run {run}, ", 6)
+    cluster.stop_run()
+    return run
+
+
+def with_freed_runs(configured, count):
+    cluster = configured(**SMALL)
+    cluster.up()
+    pair = folders(cluster)
+    for _ in range(count):
+        archive(cluster, pair, run=take_run(cluster))
+    await_freed(cluster, pair[0], count)
+    return cluster, pair
+
+
+def test_a_follower_from_now_needs_nothing_of_a_run_on_tape(configured, pluck):  # noqa: F811
+    cluster, pair = with_freed_runs(configured, 1)
+    for folder in pair:
+        (folder / "run-000001").rename(cluster.root / f"tape-{folder.name}")
+    records = pluck.Cluster(cluster.config).follow_records("now", forever=True)
+    take_run(cluster)
+    assert next(records).run == 2
+
+
+def test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning(
+    configured, pluck  # noqa: F811
+):
+    cluster = configured(**SMALL)
+    cluster.up()
+    take_run(cluster)
+    first, second = (pluck.Cluster(cluster.config).follow_records("now", forever=True) for _ in range(2))
+    cluster.down()
+    cluster.up()
+    take_run(cluster)
+    assert next(first).run == 2
+    begin_anew(cluster)
+    assert [take_run(cluster), take_run(cluster)] == [1, 2]
+    with pytest.raises(pluck.PluckError, match="the numbers up to run 1 are used again"):
+        next(second)
+
+
+@open_bug(1456, "a follower ends at an archived file that it cannot read")
+def test_a_follower_passes_a_run_whose_pages_give_errors(configured, pluck):  # noqa: F811
+    cluster, _ = with_freed_runs(configured, 3)
+    for file in list(cluster.root.glob("[ab]/run-000002/*/pages-*")):
+        file.unlink()
+        file.symlink_to(file.name)
+    runs = set()
+    with pytest.raises(pluck.PluckError):
+        for record in pluck.Cluster(cluster.config).follow_records(1):
+            runs.add(record.run)
+    assert 1 in runs
+    with known_bug():
+        assert 3 in runs
+
+
+@open_bug(1458, "a follower takes a bare mount point for volumes on tape")
+def test_a_follower_passes_no_run_while_no_folder_is_mounted(configured, pluck):  # noqa: F811
+    cluster, pair = with_freed_runs(configured, 1)
+    take_run(cluster)
+    for folder in pair:
+        folder.rename(cluster.root / f"unmounted-{folder.name}")
+        folder.mkdir()
+    with contextlib.suppress(pluck.PluckError):
+        first = next(pluck.Cluster(cluster.config).follow_records(1, forever=True))
+        with known_bug():
+            assert first.run == 1
