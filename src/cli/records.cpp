@@ -193,10 +193,13 @@ Result<> add_existing(Reader& client, const RunInfo& run, const RangeSet<uint64_
   if (numbers.empty()) {
     return {};
   }
-  return client.read_records(run, {.numbers = numbers, .with_packs = false}, [&](const Record& record) {
+  const auto add = [&](const Record& record) {
     found.add({record.number(), record.number() + 1});
     return Result<>();
-  });
+  };
+  Losses losses;  // So that a short list of gaps is no error.
+  PLUCK_TRY(client.read_records(run, {.numbers = numbers, .with_packs = false}, add, &losses));
+  return check_whole(run, losses);
 }
 
 Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "records/dump_gap_search.h"
+
 namespace pluck {
 namespace {
 
@@ -54,11 +56,15 @@ Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
     }
   };
   Result<> result;
+  Result<> has_all_gaps;
   work_until([&] {
     size_t visited = 0;
     for (std::optional<Record> record; result && visited < records_at_once && (record = scan.next());
          ++visited) {
       note_losses();
+      if (losses == nullptr && has_all_gaps) {
+        has_all_gaps = check_has_all_gaps(run, *record);
+      }
       result = visit(std::move(*record));
     }
     if (visited == records_at_once) {
@@ -67,7 +73,9 @@ Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
     return !result || scan.finished();
   });
   note_losses();
-  return result.and_then([&] { return scan.status(); });
+  PLUCK_TRY(result);
+  PLUCK_TRY(scan.status());
+  return has_all_gaps;
 }
 
 Result<> Reader::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses) {
