@@ -62,6 +62,19 @@ def test_list_tells_of_a_loss_that_has_been_accepted(running):
         assert [record["trigger"] for record in found] == damaged
 
 
+@open_bug(1453, "`list` forgets a loss once the run is released")
+def test_list_tells_of_a_loss_that_a_release_has_accepted(running):
+    cluster, _ = lose_a_pack(running)
+    cluster.stop_run()
+    for folder in "xy":
+        cluster.pluck("export", "--run", 1, folder, expect=1)
+    cluster.pluck("release", "--run", 1, "--accept-losses", "--same-filesystem", *"xy")
+    listed = cluster.objects("list", "--run", 1)
+    assert len(listed) == 3
+    with known_bug():
+        assert incomplete(listed)
+
+
 def retried(cluster, decisions):
     return sorted(incomplete(outcome.last for outcome in cluster.submit(*decisions)))
 
