@@ -476,6 +476,20 @@ TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsWriterRestarts) {
   EXPECT_THAT(rig.share->contents->gaps, testing::ElementsAre(Field(&Gap::reason, GapReason::link_gap)));
 }
 
+/// It is expected to fail.
+TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsHostRebootsAgain) {
+  DumpRig rig;
+  begin_second_pass(rig);
+  start_storage(rig);
+  ASSERT_TRUE(rig.gets_two_copies());
+  ASSERT_THAT(rig.check(), is_only_a_mark());
+  rig.loop.run_for(10s);
+  rig.cut_power();
+  rig.restore_power();
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rig.check().empty()) << "bug 1454: the mark is gone", "bug 1454");
+}
+
 /// A manifest is on its way to the disk at some of these moments.
 TEST(Dump, IsCompleteThoughALeaderLeavesItOutAndOrdersItAgain) {
   for (Duration moment = 3s; moment < 4500ms; moment += 250ms) {
