@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <ranges>
@@ -350,6 +351,29 @@ TEST_F(DumpTest, AScanGivesTheGapsThatOnlyTheManifestsList) {
     blobs.lost.insert(last.blob.id);
   }
   expect_short_list(info(), "its volume is absent");
+}
+
+/// It is expected to fail.
+TEST_F(DumpTest, AListTellsOfLostSamplesInADumpOfAnySize) {
+  const Record small = write_dump(100, 10);
+  for (const auto& [blob, stretch] : needed_for) {
+    blobs.lost.insert(blob);
+  }
+  const auto tells_of_the_loss = [&](const Record& dump) {
+    bool tells = false;
+    HeaderSink sink([&](const Record& listed) { tells = has_lost_samples(listed); }, quick_survey_bytes);
+    return !read({dump}, sink) || tells;
+  };
+  EXPECT_TRUE(tells_of_the_loss(small));
+
+  Record large = small;
+  large.accepted.decision.after = 200s;
+  ASSERT_GT(large.sample_bytes(detector), quick_survey_bytes);
+  const SampleRange rest{SampleIndex{100}, detector.samples_in(large.window()).end};
+  for (uint32_t link = 0; link < detector.links(); ++link) {
+    large.missing.push_back({LinkId{link}, rest});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tells_of_the_loss(large)) << "bug 1455: it is not checked", "bug 1455");
 }
 
 TEST_F(DumpTest, ADumpIsFoundWithoutThePageThatAcceptedItWhereverItHasGot) {
