@@ -326,6 +326,24 @@ TEST_P(AbsentReadouts, AreWrittenOffForLargeTriggersOnlyOnceTheseKeepBeingRefuse
   EXPECT_EQ(answered(promised, 10s).complete, false);
 }
 
+/// It is expected to fail.
+TEST_P(AbsentReadouts, AreWrittenOffThoughVolumesAreShort) {
+  Config config = with_archive(tight_config(2), 2s);
+  config.hold = 6s;
+  Trial& trial = begin(config);
+  const auto large = [this] { return decision(AllModules{}, 1s, 2500ms); };
+  const Attempt& promised = accepted(trial.submit(large()));
+  cut_off(trial);
+  for (int count = 0; count < 10 && promised.is_open(); ++count) {
+    trial.run_for(3s);
+    answered(trial.submit(large()));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(promised.is_open()) << "bug 1457: empty volumes put it off",
+                          "bug 1457");
+  trial.faults.heal();
+  answered(promised, 60s);
+}
+
 TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
   Config config = small_config();
   config.buffer = 6s;
