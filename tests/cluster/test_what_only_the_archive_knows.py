@@ -123,7 +123,7 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
     assert run["saved"] == 2 and cluster.verifies(1)
 
 
-def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(archiving):  # noqa: F811
+def restore_what_the_last_release_archived_as_a_single_volume(archiving, settings):  # noqa: F811
     with installed(last_release()):
         cluster, pair = archiving(SHORT_VOLUMES)
         away = pair[1].rename(cluster.root / "away")
@@ -138,12 +138,27 @@ def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(archiving)
         archive(cluster, pair)
         assert len(finished_volumes(pair[0], 1)) == 1
         cluster.down()
+    cluster.reconfigure(settings=settings)
     put_all_in_place(cluster, backups)
     start_in_doubt(cluster)
     salvage(cluster)
+    return cluster, pair
+
+
+def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(archiving):  # noqa: F811
+    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(archiving, {})
     archive(cluster, pair)
     (run,) = cluster.objects("runs", "--archive", pair[0])
     assert run["saved"] == 2 and cluster.verifies(1)
+
+
+@open_bug(1459, "the archivers write the later volumes beside one that has the whole run")
+def test_nor_do_the_archivers_write_that_one_twice(archiving):  # noqa: F811
+    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(archiving, SHORT_VOLUMES)
+    wait_until_archived(cluster)
+    (run,) = cluster.objects("runs", "--archive", pair[0])
+    with known_bug():
+        assert run["saved"] == 2
 
 
 def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):  # noqa: F811
