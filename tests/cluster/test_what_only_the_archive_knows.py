@@ -123,10 +123,13 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
     assert run["saved"] == 2 and cluster.verifies(1)
 
 
-def restore_what_the_last_release_archived_as_a_single_volume(archiving, settings):  # noqa: F811
+def restore_what_the_last_release_archived_as_a_single_volume(configured, settings):
     with installed(last_release()):
-        cluster, pair = archiving(SHORT_VOLUMES)
-        away = pair[1].rename(cluster.root / "away")
+        cluster = configured(settings=SHORT_VOLUMES, **SMALL)
+        pair = folders(cluster)
+        away = pair[1].rename(cluster.root / "away")  # From the start, so that no volume is archived.
+        cluster.up()
+        cluster.start_run()
         save(cluster, "early", 1)
         eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
         save(cluster, "late", 1)
@@ -145,16 +148,16 @@ def restore_what_the_last_release_archived_as_a_single_volume(archiving, setting
     return cluster, pair
 
 
-def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(archiving):  # noqa: F811
-    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(archiving, {})
+def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(configured):
+    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(configured, {})
     archive(cluster, pair)
     (run,) = cluster.objects("runs", "--archive", pair[0])
     assert run["saved"] == 2 and cluster.verifies(1)
 
 
 @open_bug(1459, "the archivers write the later volumes beside one that has the whole run")
-def test_nor_do_the_archivers_write_that_one_twice(archiving):  # noqa: F811
-    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(archiving, SHORT_VOLUMES)
+def test_nor_do_the_archivers_write_that_one_twice(configured):
+    cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(configured, SHORT_VOLUMES)
     wait_until_archived(cluster)
     (run,) = cluster.objects("runs", "--archive", pair[0])
     with known_bug():
