@@ -9,8 +9,8 @@ After an accepted loss, the command that the alarm advises did the same.
 
 **Cause.** A supplement's walk scanned the run's log for the dump's record. That page lies beyond the run's ordinary volumes, and a scan passes over such pages once they are freed. So the walk met no record and no hole, and reported that no pack was lost.
 
-**Fix.** For a volume of dumps that is archived, the walk also takes the records' pages from that volume. If it still finds fewer records than the volume has, and no lost page explains that, it fails, and nothing is freed.
-It does not fail where a page is lost, since the command could then never note folders that have moved.
+**Fix.** For a volume of dumps that is archived, the walk also takes the records' pages from that volume. If it still finds fewer records than the volume has, it fails, and nothing is freed.
+At first a lost page waived that check, which left [1463](1463-returned-packs-are-deleted-if-the-folders-have-moved.md).
 
 **Cost.** Each look for a supplement reads those pages.
 

@@ -43,7 +43,8 @@ class RunArchiver {
               RunInfo run)
       : config_(config), options_(options), client_(client), state_(std::move(state)), run_(std::move(run)) {}
 
-  Result<ArchiveReport> archive(const std::vector<ArchiveFolder>& marked) {
+  /// With `may_lack`, the folders of a freed run may list a loss though the options accept none.
+  Result<ArchiveReport> archive(const std::vector<ArchiveFolder>& marked, bool may_lack) {
     PLUCK_TRY(plan());
     PLUCK_TRY(complete());
     Result<ClusterSigns> last_look;
@@ -64,7 +65,7 @@ class RunArchiver {
     PLUCK_TRY(log);
     if (!is_under_way() && (has_moved || accepts_again() || !log->pages.empty() ||
                             state_.archived.contains(run_.number) != report_.has_samples)) {
-      PLUCK_TRY(check_can_note(has_moved));
+      PLUCK_TRY(check_can_note(has_moved, may_lack));
       PLUCK_TRY(client_.command(ReleaseRun{
           run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples, std::move(*log)}));
     } else {
@@ -268,7 +269,7 @@ class RunArchiver {
     return numbers;
   }
 
-  Result<> check_can_note(bool has_moved) const {
+  Result<> check_can_note(bool has_moved, bool may_lack) const {
     if (const RangeSet<uint64_t> needed = needed_but_absent(has_moved); !needed.empty()) {
       return failure("neither folder has volume {}; put it back in one, and repeat this",
                      list_ranges(needed));
@@ -278,7 +279,7 @@ class RunArchiver {
           "neither folder has the dump with the trigger {}; put its volume back in one, and repeat this",
           list_ranges(report_.absent_dumps));
     }
-    if (state_.archived.contains(run_.number) && has_losses() && !options_.accept_losses) {
+    if (state_.archived.contains(run_.number) && has_losses() && !may_lack) {
       return loss(
           "these folders lack {}. If a supplement has that, put it beside the volume; if it was given up, "
           "give --accept-losses",
@@ -364,13 +365,24 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
   const auto lock = RunLock::take(*marked, run.number, options.on_note);
   PLUCK_TRY(lock);
   // Whoever held the lock may have freed the run.
-  const Result<Head> now = head_once_closed(config, client, run.number);
+  Result<Head> now = head_once_closed(config, client, run.number);
   PLUCK_TRY(now);
   if (!now->state.lineage.includes(run.position())) {
     return failure(
         "the storage folders have been emptied or restored, so it is no longer the one that was being read");
   }
-  return RunArchiver(config, options, client, now->state, run).archive(*marked);
+  // A freed log is read where the log has the folders. So they are noted before anything more is given up.
+  Result<RunInfo> found = run;
+  if (options.accepts_again(now->state, run.number) && !is_noted_in(now->state, run.number, *marked)) {
+    ArchiveOptions only_noting = options;
+    only_noting.accept_losses = false;
+    PLUCK_TRY(RunArchiver(config, only_noting, client, now->state, run).archive(*marked, true));
+    now = client.head();
+    PLUCK_TRY(now);
+    found = client.find_run(run.number);
+    PLUCK_TRY(found);
+  }
+  return RunArchiver(config, options, client, now->state, *found).archive(*marked, options.accept_losses);
 }
 
 }  // namespace

@@ -333,16 +333,21 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
 
 Result<WalkedVolume> VolumeArchiver::walk(BlobTaker& taker) {
   VolumeExtent extent{id(), plan_.manifest.pages, plan_.triggers, report_.has_samples};
-  if (!is_of_dumps() || !last_ || !state_.volumes.archived.contains(id())) {
+  if (!last_ || !state_.volumes.archived.contains(id())) {
     return walk_volume(client_, run_, extent, taker);
   }
-  Result<std::map<PageNumber, Page>> archived = find_archived_pages(client_, run_, extent);
-  PLUCK_TRY(archived);
-  extent.archived_pages = std::move(*archived);
+  if (is_of_dumps()) {
+    Result<std::map<PageNumber, Page>> archived = find_archived_pages(client_, run_, extent);
+    PLUCK_TRY(archived);
+    extent.archived_pages = std::move(*archived);
+  }
   Result<WalkedVolume> walked = walk_volume(client_, run_, extent, taker);
-  // A record that is not found names no pack, so the volume would seem to lack none (S9).
-  if (walked && walked->lost_pages.empty() && length_of(walked->saved) < last_->records) {
-    return failure("the record of a dump cannot be read in the folders to which its volume was archived");
+  PLUCK_TRY(walked);
+  // A record that is not found names no pack, so one that has come back would be freed unseen (S9).
+  if (is_of_dumps() ? length_of(walked->saved) < last_->records
+                    : !(walked->lost_pages - last_->losses.pages).empty()) {
+    return failure("its archived log cannot be read in {}; if the folders have moved, put one of them back",
+                   fmt::join(folders_of(state_, run_.number), " or "));
   }
   return walked;
 }

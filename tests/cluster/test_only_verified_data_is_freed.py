@@ -22,6 +22,7 @@ from test_archivers import (  # noqa: F401
     wait_for_alarm,
     wait_until_archived,
 )
+from test_freed_log import await_freed
 from test_using_dumps import PATIENT
 
 
@@ -178,6 +179,30 @@ def test_a_pack_that_returns_after_its_loss_was_accepted_is_kept(running, freed_
     for folder in () if freed_by == "release" else pair:
         assert lost.name in blobs_in(folder)
         assert cluster.objects(*get, "--archive", folder) == records
+
+
+def test_a_pack_that_returns_is_archived_though_the_folders_have_moved(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    records = cluster.objects(*(get := ("get", "--run", 1, "1-3")))
+    cluster.down()
+    lost = logged_packs(cluster)[0]
+    file = lost.places[0][0]
+    backup = file.read_bytes()
+    lost.destroy()
+    cluster.up()
+    archive(cluster, pair := folders(cluster), "--accept-losses")
+    await_freed(cluster, pair[0], 1)
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    with_storage_down(cluster, file.write_bytes, [backup])
+    wait_for_alarm(cluster, "came back after its loss was accepted")
+    moved = [folder.rename(f"{folder}-moved") for folder in pair]
+    archive(cluster, moved, "--accept-losses")
+    for folder in moved:
+        assert lost.name in set(blobs_in(folder))
+    are_the_same = cluster.objects(*get) == records
+    assert are_the_same
 
 
 def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(running):
