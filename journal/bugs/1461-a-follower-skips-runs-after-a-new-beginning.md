@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** Only the watch of a run compared histories, and between runs there is none.
 
-**Fix.** The follower remembers the eras that it has seen, and fails if another begins with a run number that it has passed. A restart does not, and nor does a salvage that skips the numbers.
+**Fix.** The follower remembers the eras that it has seen, and fails if another begins with a run number that it has passed. Numbers that a salvage has skipped do not count.
+The first fix forgot that, and raised at a restart that followed a salvage, as another such model showed.
 
-**Cost.** None known.
+**Cost.** One more question to the leader for each run.
 
-**Test.** `test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning`.
+**Test.** `test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning`, and `test_a_follower_between_runs_outlives_a_salvage_and_a_restart`.

@@ -59,7 +59,7 @@ Result<> RecordFollower::begin_at(RunNumber first) {
   if (options_.from_now) {
     return watch->check_can_follow().and_then([&] { return skip_to_now(first); });
   }
-  PLUCK_TRY(note_history(watch->run().lineage, watch->run().head_place));
+  PLUCK_TRY(is_archive_ ? Head() : read_head(first));
   follow(std::move(*watch));
   return {};
 }
@@ -69,9 +69,8 @@ Result<> RecordFollower::skip_to_now(RunNumber latest) {
     listed_runs_.clear();
     return {};
   }
-  const Result<Head> head = reader_.head_for({.number = latest});
+  const Result<Head> head = read_head(latest);
   PLUCK_TRY(head);
-  PLUCK_TRY(note_history(head->state.lineage, head->place));
   const LogState& state = head->state;
   RangeSet<RunNumber> unfinished = state.draining;
   unfinished.add({state.run, has_stopped(state, state.run) ? state.run : state.run + 1});
@@ -110,9 +109,8 @@ Result<bool> RecordFollower::follow_next_run() {
     return false;
   }
   if (!is_archive_ && listed_runs_.upper_bound(last_run_) == listed_runs_.end()) {
-    const Result<Head> head = reader_.head_for({.number = last_run_});
+    const Result<Head> head = read_head(last_run_);
     PLUCK_TRY(head);
-    PLUCK_TRY(note_history(head->state.lineage, head->place));
     if (const RunNumber latest = head->state.run; last_run_ == RunNumber{} || latest > last_run_ + 1) {
       PLUCK_TRY(list_runs());  // A salvage skips numbers.
     } else {
@@ -130,7 +128,7 @@ Result<bool> RecordFollower::follow_next_run() {
                       end == first + 1 ? "" : fmt::format(" to run {}", end - 1)));
   }
   if (Result<RunWatch> watch = RunWatch::open(reader_, *next)) {
-    PLUCK_TRY(note_history(watch->run().lineage, watch->run().head_place));
+    PLUCK_TRY(is_archive_ ? Head() : read_head(*next));
     follow(std::move(*watch));
   } else {
     PLUCK_TRY(pass_over(*next, watch.error()));
@@ -138,12 +136,16 @@ Result<bool> RecordFollower::follow_next_run() {
   return true;
 }
 
-Result<> RecordFollower::note_history(const Lineage& lineage, LogPlace head) {
-  if (is_archive_ || !is_placed(head)) {
-    return {};
+Result<Head> RecordFollower::read_head(RunNumber run) {
+  Result<Head> head = reader_.head_for({.number = run});
+  if (!head || !is_placed(head->place)) {
+    return head;
   }
-  const auto uses_numbers_again = [this](const Era& era) {
-    return era.first_run <= last_run_ && std::ranges::count(eras_, era) == 0;
+  const Lineage& lineage = head->state.lineage;
+  const auto uses_numbers_again = [&](const Era& era) {
+    RangeSet<RunNumber> passed;
+    passed.add({std::min(era.first_run, last_run_ + 1), last_run_ + 1});
+    return !(passed - head->state.skipped).empty() && std::ranges::count(eras_, era) == 0;
   };
   if (!eras_.empty() && std::ranges::any_of(lineage.eras, uses_numbers_again)) {
     return failure(
@@ -151,7 +153,7 @@ Result<> RecordFollower::note_history(const Lineage& lineage, LogPlace head) {
         last_run_);
   }
   eras_ = lineage.eras;
-  return {};
+  return head;
 }
 
 bool RecordFollower::is_archive_to_blame(RunNumber run, const Error& error) {

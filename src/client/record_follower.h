@@ -45,8 +45,8 @@ class RecordFollower {
   Result<> list_runs();
   /// Follows the next run if it may have a record before all that are known. Says whether there was one.
   Result<bool> follow_next_run();
-  /// Fails if an era has begun that uses the numbers up to `last_run_` again.
-  Result<> note_history(const Lineage& lineage, LogPlace head);
+  /// Of a cluster. It fails if an era has begun that uses the numbers up to `last_run_` again.
+  Result<Head> read_head(RunNumber run);
   /// For a run that cannot be opened.
   bool is_archive_to_blame(RunNumber run, const Error& error);
   /// It fails unless that is so.

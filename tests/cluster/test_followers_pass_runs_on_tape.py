@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from harness.archives import archive, folders
-from harness.histories import SMALL, begin_anew, save
+from harness.histories import SMALL, back_up_all, begin_anew, restore, save
 from harness.known_bugs import known_bug, open_bug
 from test_freed_log import await_freed
 from test_python import pluck  # noqa: F401
@@ -99,6 +99,20 @@ def test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning
     assert [take_run(cluster), take_run(cluster)] == [1, 2]
     with pytest.raises(pluck.PluckError, match="the numbers up to run 1 are used again"):
         next(second)
+
+
+def test_a_follower_between_runs_outlives_a_salvage_and_a_restart(configured, pluck):  # noqa: F811
+    cluster = configured(**SMALL)
+    cluster.up()
+    take_run(cluster)
+    backups = back_up_all(cluster)
+    take_run(cluster)
+    records = pluck.Cluster(cluster.config).follow_records("now", forever=True)
+    restore(cluster, backups)
+    cluster.down()
+    cluster.up()
+    run = take_run(cluster)
+    assert next(records).run == run > 2
 
 
 @open_bug(1456, "a follower ends at an archived file that it cannot read")
