@@ -11,6 +11,7 @@ from harness import blobs, processes
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
 from harness.client import decision
 from harness.histories import GOSSIP_S, SMALL, save
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_archivers import (  # noqa: F401
     ARCHIVE,
@@ -226,6 +227,27 @@ def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(r
     eventually(lambda: min(blobs.pages(cluster)) > lost.page, "the page to go, now that it is archived")
     for source in ((), *(("--archive", folder) for folder in pair)):
         assert cluster.objects(*get, *source) == records
+
+
+@open_bug(1464, "a dump whose record was given up and comes back gets no volume")
+def test_a_dump_whose_record_returns_after_its_loss_was_accepted_is_archived(running):
+    cluster = running(**PATIENT)
+    record, pages = save_a_dump(cluster)
+    save(cluster, "late", 2)
+    cluster.stop_run()
+    cluster.down()
+    lost = blobs.pages(cluster)[pages[-1].page]
+    files = {file for blob in (lost, *blobs.packs(cluster, 1)) for file, _ in blob.places}
+    backup = {file: file.read_bytes() for file in files}
+    lost.destroy()
+    cluster.up()
+    archive(cluster, pair := folders(cluster), "--accept-losses")
+    eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
+    with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
+    repeated = archive(cluster, pair, "--accept-losses", expect=None)
+    with known_bug():
+        assert "neither folder has the dump" not in repeated.stderr
+    assert_each_has_the_dump(cluster, pair, record)
 
 
 def overlapping_runs(running):
