@@ -102,12 +102,12 @@ std::vector<uint32_t> readouts_in_memory(const Config& config) {
 
 Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough saved,
                          std::span<const pid_t> users) {
-  const auto list = [&] { return hold_files(folder_of(config, readout), users); };
   // A failure counts only if the files have stayed the same. Another host's `down` may free them.
-  for (Result<std::vector<fs::path>> files = list();;) {
+  for (;;) {
+    const Result<std::vector<fs::path>> files = hold_files(folder_of(config, readout), users);
     PLUCK_TRY(files);
-    const std::vector<fs::path> read = *std::move(files);
-    if (Result<> checked = check_files(config, readout, saved, read); checked || (files = list()) == read) {
+    if (Result<> checked = check_files(config, readout, saved, *files);
+        checked || hold_files(folder_of(config, readout), users) == *files) {
       return checked;
     }
   }
