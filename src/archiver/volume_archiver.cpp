@@ -333,7 +333,7 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
 
 Result<WalkedVolume> VolumeArchiver::walk(BlobTaker& taker) {
   VolumeExtent extent{id(), plan_.manifest.pages, plan_.triggers, report_.has_samples};
-  if (!last_ || !state_.volumes.archived.contains(id())) {
+  if (!last_ || !state_.volumes.archived.contains(id()) || !report_.has_samples) {
     return walk_volume(client_, run_, extent, taker);
   }
   if (is_of_dumps()) {

@@ -10,9 +10,11 @@ from checker.detector import SECOND
 from harness import blobs, processes
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
 from harness.client import decision
-from harness.histories import GOSSIP_S, SMALL, save
+from harness.freeing import wait_until_freed
+from harness.histories import GOSSIP_S, SMALL, release, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
+from test_a_run_that_stays_pins_nothing_else import start_next_in_new_files
 from test_archivers import (  # noqa: F401
     ARCHIVE,
     SHORT_VOLUMES,
@@ -204,6 +206,19 @@ def test_a_pack_that_returns_is_archived_though_the_folders_have_moved(running):
         assert lost.name in set(blobs_in(folder))
     are_the_same = cluster.objects(*get) == records
     assert are_the_same
+
+
+def test_moved_folders_are_noted_for_a_released_run_behind_one_that_stays(running):
+    cluster = running(**SMALL)
+    save(cluster, "stays", 1)
+    start_next_in_new_files(cluster)
+    save(cluster, "released", 60)
+    start_next_in_new_files(cluster)
+    release(cluster, 2)
+    archive(cluster, pair := folders(cluster), run=2)
+    wait_until_freed(cluster, "released30")
+    archive(cluster, [folder.rename(f"{folder}-moved") for folder in pair], run=2)
+    assert len(cluster.objects("list", "--run", 2)) == 60
 
 
 def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(running):
