@@ -19,15 +19,26 @@ The checker excuses gaps round lost rings (2,428), unreachable readout nodes whe
 
 No random load found a loss, here or in twelve trials at 2caa70ae. Reading the code found nearly all bugs of that time, as it then found the faults for which the fixes of [1263](bugs/1263-a-manifest-that-both-folders-lack-is-not-made-again.md) and [1341](bugs/1341-a-file-with-another-files-blobs-is-not-mended.md) were undone. The load was not run again after that.
 
+## At e7c6b48e and 9d1b9388
+
+At e7c6b48e, three loads with 17,889 records and 47 faults showed no wrong sample or record. In a fourth, followers did not end in time, probably since they were starved of cores.
+At 9d1b9388, two loads with 9,392 records and 34 faults raised no alarm. The trial of salvages stopped on a fault of its own script both times.
+The bugs from 1450 on were again found by reading the code, and then shown on real processes.
+
 ## Fixes that nobody has tried to break on real processes
 
-1300, 1301, 1340, 1361, 1362, 1363, 1424, the second part of 1242, and 1420 with a host that is dead for good.
+1340, 1441, 1462, and the second part of 1463.
 
 ## Leads that nobody followed
 
 These have no test. Those marked "read" were not seen to happen.
 
-- On overloaded cores, `test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mended` once waited 90 s in vain for its alarm, with the trigger unsaved.
+- Once, after three lost disks and with later runs archived first, `archive --accept-losses` always failed with "neither folder has volume 2" for a run that has only one.
+- With `SIGCHLD` ignored, the Python library takes a failed command's status for 0.
+- If a run's ordinary manifests are all cut short, an `Archive` refuses its sound dump.
+- On a slow link, the death of a storage node has a large trigger stored twice.
+- `down --keep-run` took about 50 s for six hosts, one after another.
+- Read: a builder's batch of one part has no deadline. A follower whose first run is passed over knows no era until it is first read. `explain` of a released dump gives a short list of gaps with no word.
 - With lost packs and a refused folder after a salvage, `list` and `get` once hung for over 60 s.
 - With both archive folders hanging, `get` had not ended after 70 s, twice. With one hanging, reading a partly archived run that has a dump takes 30 s longer.
 - If racks are set later and all data hosts share one, no pack gets a further copy.

@@ -64,3 +64,18 @@ The medians leave out the warm-ups.
 - The first trial of e2228ad7, a warm-up, had a p99 of 119.5 ms. The last timing saw a first run near 100 ms twice.
 
 The shared memory is by design, since each link has a second hold for dumps. The causes of the other differences were not looked for. This ran on one host, with no archive and no dump. It says nothing about those, or about a network.
+
+## After the fixes of 1440 to 1463
+
+9d1b9388 was timed against 2f0afab in the same way. Nothing was refused, and every trigger was saved complete. **One of its three runs did not hold 300 kHz.** The cause was not looked for. Both commits were slower on this machine than above.
+
+| Commit | Run | p99 at 20 kHz, ms | Rate at 300 kHz | p99 at 300 kHz, ms | Wall time, s | CPU time, s |
+|---|---|---|---|---|---|---|
+| 2f0afab | 1 | 31.5 | 299,429 | 90.2 | 40.1 | 291 |
+| 2f0afab | 2 | 39.3 | 299,092 | 148.9 | 40.7 | 308 |
+| 2f0afab | 3 | 38.5 | 299,344 | 40.4 | 39.5 | 278 |
+| 9d1b9388 | 1 | 45.1 | 261,110 | 1,275.1 | 43.4 | 308 |
+| 9d1b9388 | 2 | 38.5 | 298,866 | 96.5 | 43.0 | 311 |
+| 9d1b9388 | 3 | 28.2 | 299,359 | 41.2 | 41.2 | 283 |
+
+The median wall time is 7% longer and the shared memory 30% larger, as before. The median CPU time is 6% longer.
