@@ -22,7 +22,7 @@ No random load found a loss, here or in twelve trials at 2caa70ae. Reading the c
 ## At e7c6b48e and 9d1b9388
 
 At e7c6b48e, three loads with 17,889 records and 47 faults showed no wrong sample or record. In a fourth, followers did not end in time, probably since they were starved of cores.
-At 9d1b9388, two loads with 9,392 records and 34 faults raised no alarm. The trial of salvages stopped on a fault of its own script both times.
+At 9d1b9388, seven loads with 33,074 records, 70 dumps and 102 faults raised no alarm. Seven runs of `archive` failed beside faults, and nobody read why. The trial of salvages stopped on a fault of its own script both times.
 The bugs from 1450 on were again found by reading the code, and then shown on real processes.
 
 ## Fixes that nobody has tried to break on real processes
@@ -34,6 +34,7 @@ The bugs from 1450 on were again found by reading the code, and then shown on re
 These have no test. Those marked "read" were not seen to happen.
 
 - Once, after three lost disks and with later runs archived first, `archive --accept-losses` always failed with "neither folder has volume 2" for a run that has only one.
+- A run whose start was lost when it was archived goes on listing its settings as lost after that page has come back.
 - With `SIGCHLD` ignored, the Python library takes a failed command's status for 0.
 - If a run's ordinary manifests are all cut short, an `Archive` refuses its sound dump.
 - On a slow link, the death of a storage node has a large trigger stored twice.

@@ -1,18 +1,12 @@
 #include "archiver/shared_pages.h"
 
 namespace pluck {
-namespace {
 
-bool is_shared(const Page& page, const PageBody& body, RunNumber run) {
-  const LogState& state = page.header.state;
-  const auto is_anothers = [run](const RunEvent& event) {
-    return event.run != run && event.run != RunNumber{};
-  };
-  return state.run > run || !(state.draining - RangeSet<RunNumber>{{{run, run + 1}}}).empty() ||
-         std::ranges::any_of(body.events, is_anothers);
+bool is_only_of(RunNumber run, const LogState& state, const PageBody& body) {
+  const auto is_no_other = [run](RunNumber named) { return named == run || named == RunNumber{}; };
+  return is_no_other(state.run) && (state.draining - RangeSet<RunNumber>{{{run, run + 1}}}).empty() &&
+         std::ranges::all_of(body.events, is_no_other, &RunEvent::run);
 }
-
-}  // namespace
 
 RangeSet<PageNumber> spared_for_other_runs(Reader& reader, const RunInfo& run, const LogState& state,
                                            const RangeSet<PageNumber>& verified) {
@@ -22,7 +16,7 @@ RangeSet<PageNumber> spared_for_other_runs(Reader& reader, const RunInfo& run, c
     return spared;
   }
   const auto visit = [&](const Page& page, const PageBody& body) {
-    if (!is_shared(page, body, run.number)) {
+    if (is_only_of(run.number, page.header.state, body)) {
       spared.remove({page.header.number, page.header.number + 1});
     }
   };

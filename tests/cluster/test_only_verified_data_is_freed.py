@@ -283,18 +283,8 @@ def overlapping_runs(running):
     return cluster, records, [page for number, page in blobs.pages(cluster).items() if number in shared]
 
 
-@pytest.mark.parametrize(
-    "order", [(1, 2), (2, 1), (1,)], ids=["in order", "from the last", "the last was archived whole"]
-)
-def test_pages_of_a_roll_that_return_give_both_runs_their_records_back(running, order):
-    cluster, records, lost = overlapping_runs(running)
-    pair = folders(cluster)
-    if 2 not in order:
-        cluster.up()
-        archive(cluster, pair, run=2)
-        cluster.down()
-        numbers = {page.page for page in lost}
-        lost = [page for page in blobs.stored_blobs(cluster) if page.page in numbers]
+def assert_return_gives_records_back(cluster, pair, records, lost, order, expect=0):
+    """The cluster is down. The runs are archived without those pages, and again with them, in that order."""
     files = {blob.places[0][0] for blob in (*lost, *blobs.packs(cluster, 1), *blobs.packs(cluster, 2))}
     backup = {file: file.read_bytes() for file in files}
     for page in lost:
@@ -308,8 +298,40 @@ def test_pages_of_a_roll_that_return_give_both_runs_their_records_back(running, 
         time.sleep(GOSSIP_S)
         archive(cluster, pair, "--accept-losses", run=run)
     for run in order:
-        are_the_same = cluster.objects("get", "--run", run, "--from", 1, "--archive", pair[0]) == records[run]
+        got = cluster.objects("get", "--run", run, "--from", 1, "--archive", pair[0], expect=expect)
+        are_the_same = got == records[run]
         assert are_the_same
+
+
+@pytest.mark.parametrize(
+    "order", [(1, 2), (2, 1), (1,)], ids=["in order", "from the last", "the last was archived whole"]
+)
+def test_pages_of_a_roll_that_return_give_both_runs_their_records_back(running, order):
+    cluster, records, lost = overlapping_runs(running)
+    pair = folders(cluster)
+    if 2 not in order:
+        cluster.up()
+        archive(cluster, pair, run=2)
+        cluster.down()
+        numbers = {page.page for page in lost}
+        lost = [page for page in blobs.stored_blobs(cluster) if page.page in numbers]
+    assert_return_gives_records_back(cluster, pair, records, lost, order)
+
+
+def test_so_do_those_from_before_a_roll_with_which_the_next_runs_volume_begins(running):
+    """If no page of the run before is left, they all pass for idle ones."""
+    cluster = running(**SMALL)
+    save(cluster, "lost", 12)
+    cluster.pluck("run", "roll")
+    eventually(lambda: cluster.objects("runs")[0]["phase"] == "stopped", "run 1 to stop")
+    last = max(blobs.pages(cluster))
+    save(cluster, "late", 6)
+    cluster.stop_run()
+    records = {run: cluster.objects("get", "--run", run, "--from", 1) for run in (1, 2)}
+    cluster.down()
+    lost = [page for number, page in blobs.pages(cluster).items() if number <= last]
+    # The volumes go on listing the runs' settings as lost.
+    assert_return_gives_records_back(cluster, folders(cluster), records, lost, (2, 1), expect=None)
 
 
 def test_a_run_is_archived_though_its_first_pages_were_given_up_with_the_run_before(running):
