@@ -104,9 +104,18 @@ def test_what_an_earlier_release_freed_is_answered_for_while_a_storage_node_is_d
     assert outcome.trigger == (1, 1) and cluster.record(outcome)["complete"]
 
 
-def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
-    cluster, pair = archiving(SHORT_VOLUMES)
+def with_a_folder_away(configured):
+    """From the start, so that no volume is archived. Also gives both folders, and where the second is."""
+    cluster = configured(settings=SHORT_VOLUMES, **SMALL)
+    pair = folders(cluster)
     away = pair[1].rename(cluster.root / "away")
+    cluster.up()
+    cluster.start_run()
+    return cluster, pair, away
+
+
+def test_a_restored_run_is_not_archived_twice(configured):
+    cluster, pair, away = with_a_folder_away(configured)
     save(cluster, "early", 1)
     eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
     save(cluster, "late", 1)
@@ -125,11 +134,7 @@ def test_a_restored_run_is_not_archived_twice(archiving):  # noqa: F811
 
 def restore_what_the_last_release_archived_as_a_single_volume(configured, settings):
     with installed(last_release()):
-        cluster = configured(settings=SHORT_VOLUMES, **SMALL)
-        pair = folders(cluster)
-        away = pair[1].rename(cluster.root / "away")  # From the start, so that no volume is archived.
-        cluster.up()
-        cluster.start_run()
+        cluster, pair, away = with_a_folder_away(configured)
         save(cluster, "early", 1)
         eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
         save(cluster, "late", 1)
