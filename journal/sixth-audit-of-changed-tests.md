@@ -17,5 +17,5 @@ A model that wrote none of the changes read those from e7c6b48e to d468d47f.
 | `limping_test.cpp`, `SoIsAHostWithWholeModules` | No. | The same; its settings moved into a function. | None. |
 
 The etcd test then got the limit of 3 s, so its advice is due after about 5 s, where it was due after 2. The export test was left as it is.
-Another such model read the tests that changed with the fixes of 1450 to 1462, and found them as strict as before.
+Another such model read the tests that changed with the fixes of 1450 to 1462, and two more read the later changes. All found them as strict as before.
 Its "a quarter as many" clusters is corrected above: there are 8, where there were 16.

@@ -27,7 +27,7 @@ The bugs from 1450 on were again found by reading the code, and then shown on re
 
 ## Fixes that nobody has tried to break on real processes
 
-1340, 1441, 1462, and the second part of 1463.
+1340, 1441, 1462, and the last part of 1463.
 
 ## Leads that nobody followed
 
@@ -35,6 +35,7 @@ These have no test. Those marked "read" were not seen to happen.
 
 - Once, after three lost disks and with later runs archived first, `archive --accept-losses` always failed with "neither folder has volume 2" for a run that has only one.
 - A run whose start was lost when it was archived goes on listing its settings as lost after that page has come back.
+- Noting a released run's moved folders prints "0 records". A repeat prints the true count.
 - With `SIGCHLD` ignored, the Python library takes a failed command's status for 0.
 - If a run's ordinary manifests are all cut short, an `Archive` refuses its sound dump.
 - On a slow link, the death of a storage node has a large trigger stored twice.

@@ -333,7 +333,8 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
 
 Result<WalkedVolume> VolumeArchiver::walk(BlobTaker& taker) {
   VolumeExtent extent{id(), plan_.manifest.pages, plan_.triggers, report_.has_samples};
-  if (!last_ || !state_.volumes.archived.contains(id()) || !report_.has_samples) {
+  const bool may_gain = last_ && (report_.has_samples || !last_->losses.pages.empty());
+  if (!may_gain || !state_.volumes.archived.contains(id())) {
     return walk_volume(client_, run_, extent, taker);
   }
   if (is_of_dumps()) {

@@ -221,6 +221,32 @@ def test_moved_folders_are_noted_for_a_released_run_behind_one_that_stays(runnin
     assert len(cluster.objects("list", "--run", 2)) == 60
 
 
+def test_moved_folders_get_no_empty_supplement_for_a_released_runs_page(running):
+    cluster = running(**SMALL)
+    save(cluster, "stays", 1)
+    start_next_in_new_files(cluster)
+    save(cluster, "released", 40)
+    start_next_in_new_files(cluster)
+    cluster.down()
+    lost = blobs.pages(cluster)[blobs.page_with(cluster, "released20").page]
+    file = lost.places[0][0]
+    backup = file.read_bytes()
+    lost.destroy()
+    cluster.up()
+    for folder in "xy":
+        cluster.pluck("export", "--run", 2, folder, expect=1)
+    cluster.pluck("release", "--run", 2, "--accept-losses", "--same-filesystem", *"xy")
+    archive(cluster, pair := folders(cluster), "--accept-losses", run=2)
+    wait_until_freed(cluster, "released10")
+    (before,) = cluster.objects("runs", "--archive", pair[0], expect=None)
+    with_storage_down(cluster, file.write_bytes, [backup])
+    time.sleep(GOSSIP_S)
+    moved = [folder.rename(f"{folder}-moved") for folder in pair]
+    archive(cluster, moved, "--accept-losses", run=2, expect=None)
+    (after,) = cluster.objects("runs", "--archive", moved[0], expect=None)
+    assert after["saved"] >= before["saved"] > 30
+
+
 def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(running):
     cluster = running(**SMALL)
     save(cluster, "key", 3)
