@@ -1,7 +1,7 @@
 #include "dropping_builder.h"
 
 #include "builder/fetcher.h"
-#include "trigger/planning/job_limits.h"
+#include "trigger/model/job_limits.h"
 
 namespace pluck {
 namespace {

@@ -12,8 +12,8 @@
 #include "instant_cluster.h"
 #include "model_hosts.h"
 #include "striped_config.h"
-#include "trigger/late_witnesses.h"
-#include "trigger/leader.h"
+#include "trigger/commit/late_witnesses.h"
+#include "trigger/sequencer/leader.h"
 #include "trigger/shard/shard_seats.h"
 
 namespace pluck {

@@ -1,6 +1,6 @@
 // What trigger nodes say to each other, and to an operator, so that the lead can be handed over.
 //
-// All of it is advice. Who leads is decided in etcd alone (trigger/office.h).
+// All of it is advice. Who leads is decided in etcd alone (trigger/model/office.h).
 #pragma once
 
 #include <optional>
@@ -25,7 +25,7 @@ struct Probe {
   std::string reason;  ///< For the offer, in plain words.
 };
 
-/// What a standby got of its machine when it tried (trigger/handover/own_pace.h).
+/// What a standby got of its machine when it tried (trigger/election/own_pace.h).
 struct Audition {
   uint64_t id = 0;
   double cores = 0;  ///< While it worked without a pause, on one thread.

@@ -60,7 +60,7 @@ struct Saved {
 };
 
 /// What some unsaved triggers have so far, which is all but the samples and gaps of the awaited links. It is
-/// only for the next leader, as trigger/interim_record.h explains.
+/// only for the next leader, as trigger/model/interim_record.h explains.
 struct Interim {
   RangeSet<LinkId> awaited;
   std::vector<Saved> records;
@@ -311,7 +311,7 @@ struct RingsReached {
   DetectorTime until;
 };
 
-/// What the next leader must tell new rings of their forerunners. See trigger/peers/passed_log.h.
+/// What the next leader must tell new rings of their forerunners. See trigger/readouts/passed_log.h.
 struct PassedTimes {
   RangeSet<DetectorTime> asked;       ///< The windows of all triggers, and more.
   std::vector<RingsReached> reached;  ///< Ascending.
@@ -359,7 +359,7 @@ struct DumpLog {
   bool uses_first_number = false;
 };
 
-/// A readout node that is silent, or fails to deliver. See trigger/peers/readout_promises.h.
+/// A readout node that is silent, or fails to deliver. See trigger/readouts/readout_promises.h.
 struct AbsentReadout {
   uint32_t readout = 0;
   TriggerId acknowledged;       ///< No client has heard `accepted` for a later trigger that needs it.
@@ -416,7 +416,7 @@ struct LogState {
   /// Those of `retired` that have passed their data on, or were given up. No host starts them.
   std::vector<StorageId> drained;
   VolumeLog volumes;
-  /// Earlier pages are only in the archive: see trigger/log_prefix.h.
+  /// Earlier pages are only in the archive: see trigger/freeing/log_prefix.h.
   PageNumber first_page;
   RangeSet<PageNumber> archived_pages;     ///< As in ArchivedLog::pages.
   PageNumber archived_runs_page;           ///< The page with the latest ArchivedRuns, or 0.
@@ -428,7 +428,7 @@ struct LogState {
   /// later one (S9).
   std::optional<LogPlace> deletions_need;
   std::vector<AbsentReadout> absent_readouts;  ///< Ascending.
-  /// Pages beyond `first_page` that are only in the archive: see trigger/log_stretches.h.
+  /// Pages beyond `first_page` that are only in the archive: see trigger/freeing/log_stretches.h.
   RangeSet<PageNumber> freed_stretches;
   PassedTimes passed;
   /// A leader could not read the pages of these triggers, and may have given their hold to others. So those

@@ -8,7 +8,7 @@
 #include "net/socket_world.h"
 #include "note/note_file.h"
 #include "recall/folder_pages.h"
-#include "trigger/shard_layout.h"
+#include "trigger/model/shard_layout.h"
 #include "trigger/trigger_node.h"
 
 namespace pluck {

@@ -5,13 +5,13 @@
 #include "core/wording.h"
 #include "format/dump_relay.h"
 #include "format/echo_message.h"
-#include "trigger/handover/candidacy.h"
-#include "trigger/handover/succession.h"
-#include "trigger/intake/reception.h"
-#include "trigger/late_witnesses.h"
-#include "trigger/leader.h"
+#include "trigger/commit/late_witnesses.h"
+#include "trigger/election/candidacy.h"
+#include "trigger/election/standby.h"
+#include "trigger/election/succession.h"
+#include "trigger/porter/reception.h"
+#include "trigger/sequencer/leader.h"
 #include "trigger/shard/shard_seats.h"
-#include "trigger/standby/standby.h"
 
 namespace pluck {
 namespace {

@@ -5,8 +5,8 @@
 #include "log/whole_log.h"
 #include "net/register.h"
 #include "net/world.h"
-#include "trigger/chronicle.h"
-#include "trigger/standby/step_meter.h"
+#include "trigger/model/chronicle.h"
+#include "trigger/model/step_meter.h"
 
 namespace pluck {
 

@@ -8,7 +8,7 @@
 #include "sim/cluster.h"
 #include "sim/configs.h"
 #include "support/sim_config.h"
-#include "trigger/office.h"
+#include "trigger/model/office.h"
 #include "unit/etcd/fake_etcd.h"
 
 namespace pluck::fuzz {

@@ -1,5 +1,5 @@
 // Trigger nodes of different versions read one another's value in etcd.
-#include "trigger/office.h"
+#include "trigger/model/office.h"
 
 #include "golden/golden.h"
 

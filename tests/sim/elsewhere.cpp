@@ -1,7 +1,7 @@
 #include "sim/elsewhere.h"
 
 #include "log/reserve.h"
-#include "trigger/office.h"
+#include "trigger/model/office.h"
 
 namespace pluck::sim {
 namespace {

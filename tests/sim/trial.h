@@ -13,7 +13,7 @@
 #include "sim/deletions.h"
 #include "sim/faults.h"
 #include "sim/records.h"
-#include "trigger/office.h"
+#include "trigger/model/office.h"
 
 namespace pluck::sim {
 

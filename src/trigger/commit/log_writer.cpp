@@ -7,9 +7,9 @@
 #include "log/retirement.h"
 #include "log/selection.h"
 #include "log/volumes.h"
+#include "trigger/commit/late_witnesses.h"
 #include "trigger/commit/logged_arrears.h"
-#include "trigger/dump_hits.h"
-#include "trigger/late_witnesses.h"
+#include "trigger/model/dump_hits.h"
 
 namespace pluck {
 namespace {

@@ -8,13 +8,13 @@
 
 #include "core/lifetime.h"
 #include "format/page.h"
-#include "trigger/admission/run_clock.h"
 #include "trigger/commit/page_draft.h"
 #include "trigger/commit/third_copy_wait.h"
 #include "trigger/commit/third_witness.h"
-#include "trigger/context.h"
-#include "trigger/intake/candidate.h"
-#include "trigger/office.h"
+#include "trigger/model/candidate.h"
+#include "trigger/model/context.h"
+#include "trigger/model/office.h"
+#include "trigger/readouts/run_clock.h"
 
 namespace pluck {
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "trigger/admission/run_clock.h"
+#include "trigger/readouts/run_clock.h"
 
 namespace pluck {
 

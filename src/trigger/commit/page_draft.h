@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "format/page.h"
-#include "trigger/intake/candidate.h"
-#include "trigger/interim_record.h"
-#include "trigger/record_packs.h"
+#include "trigger/model/candidate.h"
+#include "trigger/model/interim_record.h"
+#include "trigger/model/record_packs.h"
 
 namespace pluck {
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "format/page.h"
-#include "trigger/office.h"
+#include "trigger/model/office.h"
 
 namespace pluck {
 

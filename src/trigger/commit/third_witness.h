@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "format/page.h"
-#include "trigger/peers/note_watch.h"
+#include "trigger/commit/note_watch.h"
 
 namespace pluck {
 

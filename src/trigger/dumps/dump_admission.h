@@ -1,9 +1,9 @@
 #pragma once
 
-#include "trigger/admission/disk_room.h"
 #include "trigger/dumps/dump_capacity.h"
 #include "trigger/dumps/share_book.h"
-#include "trigger/intake/sessions.h"
+#include "trigger/sequencer/admission/disk_room.h"
+#include "trigger/sequencer/intake/sessions.h"
 
 namespace pluck {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
+#include "trigger/control/run_control.h"
 #include "trigger/dumps/dump_admission.h"
-#include "trigger/run_control.h"
 
 namespace pluck {
 

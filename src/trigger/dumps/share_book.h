@@ -5,7 +5,7 @@
 #include "trigger/commit/log_writer.h"
 #include "trigger/dumps/dump_plan.h"
 #include "trigger/dumps/writer_lines.h"
-#include "trigger/peers/readout_promises.h"
+#include "trigger/readouts/readout_promises.h"
 
 namespace pluck {
 

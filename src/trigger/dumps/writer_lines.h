@@ -4,7 +4,7 @@
 
 #include "core/silence.h"
 #include "format/dump_messages.h"
-#include "trigger/context.h"
+#include "trigger/model/context.h"
 
 namespace pluck {
 

@@ -1,7 +1,7 @@
 #include "trigger/shard/shard.h"
 
 #include "format/echo_message.h"
-#include "trigger/volumes/volume_keeper.h"
+#include "trigger/freeing/volume_keeper.h"
 
 namespace pluck {
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "trigger/planning/planning_desk.h"
-#include "trigger/shard/keeper.h"
+#include "trigger/shard/claims/keeper.h"
+#include "trigger/shard/planning/planning_desk.h"
 
 namespace pluck {
 

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "core/histogram.h"
-#include "trigger/peers/claim_book.h"
-#include "trigger/peers/readout_review.h"
-#include "trigger/planning/left_pack_index.h"
-#include "trigger/planning/planning.h"
+#include "trigger/model/left_pack_index.h"
+#include "trigger/model/planning.h"
+#include "trigger/model/readout_review.h"
+#include "trigger/shard/claims/claim_book.h"
 
 namespace pluck {
 

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <deque>
 
-#include "trigger/handover/thread_meter.h"
+#include "trigger/model/step_meter.h"
+#include "trigger/model/thread_meter.h"
 #include "trigger/shard/shard.h"
-#include "trigger/standby/step_meter.h"
 
 namespace pluck {
 

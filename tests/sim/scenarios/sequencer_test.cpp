@@ -5,8 +5,8 @@
 
 #include "format/pace_messages.h"
 #include "sim/scenarios/scenario.h"
-#include "trigger/budget.h"
-#include "trigger/intake/key_index.h"
+#include "trigger/model/budget.h"
+#include "trigger/model/key_index.h"
 
 namespace pluck::sim {
 namespace {

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "support/heap_growth.h"
-#include "trigger/peers/demand.h"
-#include "trigger/planning/planner.h"
-#include "trigger/trigger_table.h"
+#include "trigger/model/demand.h"
+#include "trigger/model/trigger_table.h"
+#include "trigger/shard/planning/planner.h"
 
 namespace pluck {
 namespace {

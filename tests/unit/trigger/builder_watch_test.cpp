@@ -1,4 +1,4 @@
-#include "trigger/peers/builder_watch.h"
+#include "trigger/model/builder_watch.h"
 
 #include <gtest/gtest.h>
 

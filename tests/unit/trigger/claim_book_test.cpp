@@ -1,5 +1,5 @@
 // A ClaimBook against one readout node's KeepAssembler, over a network that loses, repeats and reorders.
-#include "trigger/peers/claim_book.h"
+#include "trigger/shard/claims/claim_book.h"
 
 #include <gtest/gtest.h>
 

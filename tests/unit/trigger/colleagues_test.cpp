@@ -1,9 +1,9 @@
-#include "trigger/handover/colleagues.h"
+#include "trigger/election/colleagues.h"
 
 #include <gtest/gtest.h>
 
 #include "support/sim_config.h"
-#include "trigger/handover/slowness.h"
+#include "trigger/election/slowness.h"
 #include "unit/trigger/paths.h"
 
 namespace pluck {

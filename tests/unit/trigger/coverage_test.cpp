@@ -1,4 +1,4 @@
-#include "trigger/planning/coverage.h"
+#include "trigger/shard/planning/coverage.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

@@ -1,4 +1,4 @@
-#include "trigger/volumes/cut_rule.h"
+#include "trigger/freeing/cut_rule.h"
 
 #include <gtest/gtest.h>
 

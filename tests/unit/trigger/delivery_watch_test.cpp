@@ -1,4 +1,4 @@
-#include "trigger/planning/delivery_watch.h"
+#include "trigger/shard/dispatch/delivery_watch.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/peers/demand.h"
+#include "trigger/model/demand.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

@@ -1,4 +1,4 @@
-#include "trigger/record/draft.h"
+#include "trigger/sequencer/records/draft.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

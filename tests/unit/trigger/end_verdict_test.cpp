@@ -1,4 +1,4 @@
-#include "trigger/standby/end_verdict.h"
+#include "trigger/recovery/end_verdict.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/standby/follower.h"
+#include "trigger/election/follower.h"
 
 #include <gtest/gtest.h>
 

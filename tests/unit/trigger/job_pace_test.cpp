@@ -1,4 +1,4 @@
-#include "trigger/planning/job_pace.h"
+#include "trigger/shard/planning/job_pace.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/peers/keep_turns.h"
+#include "trigger/model/keep_turns.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/intake/key_index.h"
+#include "trigger/model/key_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/planning/left_pack_index.h"
+#include "trigger/model/left_pack_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/peers/note_watch.h"
+#include "trigger/commit/note_watch.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/handover/own_pace.h"
+#include "trigger/election/own_pace.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/peers/pass_watch.h"
+#include "trigger/shard/claims/pass_watch.h"
 
 #include <gtest/gtest.h>
 

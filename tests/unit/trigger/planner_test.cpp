@@ -1,4 +1,4 @@
-#include "trigger/planning/planner.h"
+#include "trigger/shard/planning/planner.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/planning/relief.h"
+#include "trigger/shard/dispatch/relief.h"
 
 #include <gtest/gtest.h>
 

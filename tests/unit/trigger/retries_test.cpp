@@ -1,4 +1,4 @@
-#include "trigger/planning/retries.h"
+#include "trigger/shard/dispatch/retries.h"
 
 #include <gtest/gtest.h>
 

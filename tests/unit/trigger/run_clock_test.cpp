@@ -1,4 +1,4 @@
-#include "trigger/admission/run_clock.h"
+#include "trigger/readouts/run_clock.h"
 
 #include <gtest/gtest.h>
 

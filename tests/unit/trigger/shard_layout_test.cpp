@@ -1,4 +1,4 @@
-#include "trigger/shard_layout.h"
+#include "trigger/model/shard_layout.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

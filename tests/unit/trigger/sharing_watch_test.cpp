@@ -1,4 +1,4 @@
-#include "trigger/shard/sharing_watch.h"
+#include "trigger/sequencer/shards/sharing_watch.h"
 
 #include <gtest/gtest.h>
 

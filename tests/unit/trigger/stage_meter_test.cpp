@@ -1,4 +1,4 @@
-#include "trigger/stage_meter.h"
+#include "trigger/sequencer/stage_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/standby/step_meter.h"
+#include "trigger/model/step_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "trigger/admission/time_cover.h"
+#include "trigger/sequencer/admission/time_cover.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,4 +1,4 @@
-#include "trigger/peers/unsecured.h"
+#include "trigger/shard/claims/unsecured.h"
 
 #include <gtest/gtest.h>
 

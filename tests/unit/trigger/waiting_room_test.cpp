@@ -1,4 +1,4 @@
-#include "trigger/planning/waiting_room.h"
+#include "trigger/sequencer/shards/waiting_room.h"
 
 #include <gtest/gtest.h>
 

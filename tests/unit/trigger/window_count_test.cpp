@@ -1,4 +1,4 @@
-#include "trigger/peers/window_count.h"
+#include "trigger/model/window_count.h"
 
 #include <gtest/gtest.h>
 

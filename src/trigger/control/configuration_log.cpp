@@ -1,0 +1,73 @@
+#include "trigger/control/configuration_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pluck {
+namespace {
+
+bool fits(const SelectionSettings& selection, const Geometry& detector) {
+  return selection.weights.size() == detector.modules && std::ranges::max(selection.weights) > 0;
+}
+
+}  // namespace
+
+ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes)
+    : own_(own), log_(log), in_force_(configured_by(own)) {
+  if (!proposes && ledger.configured && ledger.configured->shape == in_force_.shape) {
+    in_force_ = *ledger.configured;
+    return;
+  }
+  // With the entry lost, the latest run's selection is a better guess than a copy that may be older.
+  if (!proposes && !ledger.configured && fits(ledger.settings.selection, own.detector)) {
+    in_force_.selection = ledger.settings.selection;
+  }
+  if (ledger.configured) {
+    keep_text_at_run_start(*ledger.configured);
+  }
+  restate();
+}
+
+KnownConfiguration ConfigurationLog::known() const {
+  return {.source = in_force_.source,
+          .shape = in_force_.shape,
+          .standing = Standing::in_force,
+          .is_logged = true,
+          .is_applied = in_force_.is_applied,
+          .addresses = addresses_of(own_)};
+}
+
+Result<> ConfigurationLog::apply(const Reconfigure& command) {
+  const Checksum present = checksum_of(in_force_.source);
+  if (present != command.replaces && present != checksum_of(command.next.source)) {
+    return failure("the configuration in force has changed meanwhile; run `pluck apply` again");
+  }
+  if (command.next.shape != in_force_.shape || !fits(command.next.selection, own_.detector)) {
+    return failure("this change needs a restart");
+  }
+  spdlog::info("an operator has applied a new configuration");
+  keep_text_at_run_start(std::exchange(in_force_, command.next));
+  in_force_.is_applied = true;
+  restate();
+  applied_in_ = log_.state().configured_page;
+  return {};
+}
+
+void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {
+  const std::string& text = earlier.text_at_run_start();
+  const bool is_needed = is_open(log_.state().phase) && text != in_force_.source.text;
+  in_force_.replaced_text = is_needed ? std::optional(text) : std::nullopt;
+}
+
+void ConfigurationLog::begin_run() {
+  in_force_.replaced_text.reset();
+  restate();
+}
+
+void ConfigurationLog::restate() {
+  const PageNumber page = log_.append({.what = in_force_});
+  log_.change_state().configured_page = page;
+}
+
+}  // namespace pluck

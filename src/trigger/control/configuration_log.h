@@ -1,0 +1,37 @@
+#pragma once
+
+#include "format/trigger_messages.h"
+#include "trigger/commit/log_writer.h"
+#include "trigger/election/follower.h"
+
+namespace pluck {
+
+/// Keeps the configuration in force in the log, so that the next run's selection is the same whichever node
+/// leads, and whatever file that node was started from (C1).
+class ConfigurationLog {
+ public:
+  /// A leader that `proposes` is the first since `pluck down`, and logs its own configuration. Any other
+  /// keeps the log's.
+  ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes);
+
+  const Configured& in_force() const { return in_force_; }
+  /// False while an operator's change is not committed. Neither it nor what it replaces may be told of then.
+  bool is_settled() const { return log_.has_reached({.page = applied_in_}); }
+  KnownConfiguration known() const;
+
+  Result<> apply(const Reconfigure& command);
+  /// Logs it again, so that a takeover needs no earlier page.
+  void restate();
+  /// The same, for a run that starts under it.
+  void begin_run();
+
+ private:
+  void keep_text_at_run_start(const Configured& earlier);
+
+  const Config& own_;
+  LogWriter& log_;
+  Configured in_force_;
+  PageNumber applied_in_;
+};
+
+}  // namespace pluck

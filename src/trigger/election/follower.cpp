@@ -1,0 +1,368 @@
+#include "trigger/election/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/freed_pages.h"
+#include "log/volumes.h"
+#include "trigger/model/candidate.h"
+#include "trigger/model/dump_hits.h"
+
+namespace pluck {
+namespace {
+
+/// A ledger that is more pages behind than this may be quicker to build afresh.
+constexpr uint64_t max_lag = 4096;
+constexpr Duration longest_usual_lag = 3s;
+/// A sweep visits all slices of the keys.
+constexpr uint64_t pages_between_sweeps = 8;
+
+/// One that has no page loses nothing by it, and is as current as before.
+void empty(Ledger& ledger) {
+  const std::optional<Instant> current_at = ledger.head ? std::nullopt : ledger.current_at;
+  ledger = {};
+  ledger.current_at = current_at;
+}
+
+/// The settings that stand in for lost ones may be of a smaller detector.
+void give_up_on_absent_modules(Ledger& ledger) {
+  for (const Trigger* next = ledger.unsaved.first(); next != nullptr;) {
+    const TriggerId id = next->id;
+    if (!next->modules.empty() && next->modules.back().value >= ledger.settings.detector.modules) {
+      ledger.give_up({id, id + 1});
+    }
+    next = ledger.unsaved.after(id);
+  }
+}
+
+/// A hole's contents may be wider than the truth.
+void abandon_what_it_lacks(Ledger& ledger) {
+  LogState& state = ledger.header.state;
+  const TriggerId last = trigger_id(state.run, state.counts.accepted);
+  for (const TriggerRange range : ledger.in_holes.ranges) {
+    for (TriggerRange rest = range & TriggerRange{TriggerId{1}, last + 1}; !rest.empty();) {
+      const Trigger* known = ledger.unsaved.after(rest.begin - 1);
+      const TriggerId end = known == nullptr ? rest.end : std::min(known->id, rest.end);
+      state.abandoned.add({rest.begin, end});
+      rest.begin = end + 1;
+    }
+  }
+}
+
+}  // namespace
+
+void Ledger::give_up(TriggerRange triggers) {
+  const TriggerId before = std::max(triggers.begin, TriggerId{1}) - 1;
+  for (Trigger* next = unsaved.after(before); next != nullptr && next->id < triggers.end;) {
+    const TriggerId id = next->id;
+    keys.give_up(next->decision);
+    unsaved.erase(id);
+    interim.erase(id);
+    next = unsaved.after(id);
+  }
+}
+
+bool Follower::advance_to(const std::optional<BlobRef>& head, Instant now) {
+  while (scan_) {
+    std::optional<Page> page = scan_->next();
+    if (!page && !scan_->finished()) {
+      return false;
+    }
+    if (!page && !scan_->error() && stage_ == Stage::finding_settings) {
+      finish();
+      break;
+    }
+    const Result<> taken = page ? take(*page) : tl::unexpected(scan_->error().value_or(Error{}));
+    if (!taken) {
+      error_ = taken.error();
+      scan_.reset();
+      ledger_ = {};
+    }
+  }
+  if (ledger_.head == head) {
+    error_.reset();
+    ledger_.current_at = now;
+    return true;
+  }
+  if (!head) {
+    ledger_ = {};
+    ledger_.current_at = now;
+    return true;
+  }
+  target_ = {.ref = *head};
+  aimed_at_ = now;
+  stage_ = Stage::reading_head;
+  scan_ = std::make_unique<LogScan>(LogScan::OnePage{}, blobs_, *head);
+  return false;
+}
+
+Ledger Follower::take_ledger() {
+  restore_hits(ledger_.header.state, ledger_.with_hits);
+  abandon_what_it_lacks(ledger_);
+  return std::exchange(ledger_, {});
+}
+
+bool Follower::keeps_up(Instant now) const {
+  return ledger_.current_at && now < *ledger_.current_at + longest_usual_lag;
+}
+
+const LogState* Follower::newest_state() const {
+  if (scan_ && stage_ != Stage::reading_head) {
+    return &target_.header.state;
+  }
+  return ledger_.head ? &ledger_.header.state : nullptr;
+}
+
+void Follower::scan(Stage stage, LogScan::Wanted wanted) {
+  stage_ = stage;
+  const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {
+    const bool is_freed = contents.pages.end <= whole_from(target_.header.state);
+    if (is_freed && stage_ == Stage::finding_start && wanted(contents)) {
+      skipped_times_.add(contents.decision_times());
+    }
+    return !is_freed && wanted(contents);
+  };
+  scan_ =
+      std::make_unique<LogScan>(blobs_, target_.ref, unless_freed, std::bind_front(&Follower::on_hole, this));
+}
+
+Result<> Follower::take(const Page& page) {
+  switch (stage_) {
+    case Stage::reading_head:
+      return on_head(page);
+    case Stage::finding_start:
+      if (!passes_over(page)) {
+        on_start(std::min(first_page_, page.header.number));
+      }
+      return {};
+    case Stage::applying:
+      return apply(page);
+    case Stage::finding_settings:
+      return page.body().map([&](const PageBody& body) {
+        note_settings(page, body);
+        if (knows_settings()) {
+          finish();
+        }
+      });
+  }
+  return {};
+}
+
+Result<> Follower::on_head(const Page& page) {
+  target_ = page;
+  const PageNumber known = ledger_.header.number;
+  if (!ledger_.head || known >= page.header.number || known + 1 < whole_from(page.header.state)) {
+    empty(ledger_);
+  } else if (page.header.number - known <= max_lag) {
+    read_on();
+    return {};
+  }
+  first_page_ = page.header.number;
+  skipped_times_ = {};
+  const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
+  scan(Stage::finding_start, [horizon = horizon(), needed](const PageContents& contents) {
+    return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});
+  });
+  return {};
+}
+
+/// A dump's window may reach the horizon from a page that is minutes old. Doubting its time is enough.
+bool Follower::passes_over(const Page& page) {
+  const PageHeader& head = target_.header;
+  if (page.header.state.dumps.open.empty() ||
+      page.header.number >= std::min(head.state.unsaved_from, head.number)) {
+    return false;
+  }
+  bool is_needed = false;
+  const auto look_at = [&](const Accepted& accepted) {
+    if (const Decision& decision = accepted.decision; decision.dump) {
+      skipped_times_.add({decision.t, decision.t + 1ns});
+    } else {
+      is_needed = is_needed || decision.t >= horizon();
+    }
+  };
+  return page.for_each_entry(look_at, [](const Saved& /*saved*/) {}) && !is_needed;
+}
+
+void Follower::read_on() {
+  first_page_ = {};
+  scan(Stage::applying, [next = ledger_.header.number + 1](const PageContents& contents) {
+    return contents.pages.end > next;
+  });
+}
+
+/// A fresh ledger would need the pages from `first` on. The one in hand is kept unless that saves pages, or a
+/// standby that reads slowly would begin again for ever.
+void Follower::on_start(PageNumber first) {
+  if (ledger_.head && first <= ledger_.header.number + 1) {
+    read_on();
+  } else {
+    start_afresh_from(first);
+  }
+}
+
+void Follower::start_afresh_from(PageNumber first) {
+  const bool has_holes = ledger_.has_holes;
+  empty(ledger_);
+  ledger_.has_holes = has_holes;
+  ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
+  ledger_.keys.doubt(skipped_times_);
+  first_page_ = first;
+  const LogState& state = target_.header.state;
+  RangeSet<PageNumber> earlier = target_.header.ungated;
+  for (const PageNumber page :
+       {state.dumps.hits_page, state.run_page, state.configured_page, state.archived_runs_page}) {
+    earlier.add({page, page + 1});
+  }
+  scan(Stage::applying, [first, earlier](const PageContents& contents) {
+    return contents.pages.end > first || earlier.overlaps(contents.pages);
+  });
+}
+
+Result<> Follower::apply(const Page& page) {
+  Result<PageBody> body = page.body();
+  PLUCK_TRY(body);
+  note_settings(page, *body);
+  if (page.header.number < first_page_) {
+    apply_records(page, body->saved);
+    return {};
+  }
+  if (!std::exchange(follows_hole_, false) && ledger_.head &&
+      (page.header.catalog.empty() || page.header.catalog.back().last_page.id != ledger_.head->id)) {
+    return failure("log page {} does not follow the page that was read before it", page.header.number);
+  }
+  for (Accepted& accepted : body->accepted) {
+    // The log's state has it while it is open, and afterwards its trace leads to a search.
+    if (accepted.decision.dump) {
+      ledger_.keys.add(DecisionId::of(accepted.decision), accepted.trigger, 0);
+      ledger_.keys.give_up(DecisionId::of(accepted.decision));
+      continue;
+    }
+    Trigger& trigger = ledger_.unsaved.add(accepted.trigger);
+    trigger.decision = DecisionId::of(accepted.decision);
+    trigger.page = page.header.number;
+    trigger.window = accepted.decision.window();
+    trigger.modules = std::move(accepted.modules);
+    trigger.share = share_of(accepted.decision.type, config_);
+    ledger_.keys.add(trigger.decision, trigger.id, fingerprint_of(accepted.decision));
+  }
+  for (auto& [trigger, record] : interim_records_of(*body, last_awaited_)) {
+    if (ledger_.unsaved.find(trigger) != nullptr) {
+      ledger_.interim[trigger] = std::move(record);
+    }
+  }
+  apply_records(page, body->saved);
+  if (page.ref.id == target_.ref.id || page.header.number.value % pages_between_sweeps == 0) {
+    ledger_.keys.forget(page.header.written_at, retention_);
+  }
+  ledger_.head = page.ref;
+  ledger_.header = page.header;
+  if (page.ref.id != target_.ref.id) {
+    return {};
+  }
+  if (knows_settings() || ledger_.lacks_settings_of == page.header.state.run) {
+    finish();
+  } else {
+    scan(Stage::finding_settings,
+         [start = trigger_id(page.header.state.run, 0)](const PageContents& contents) {
+           return contents.accepted.contains(start);
+         });
+  }
+  return {};
+}
+
+void Follower::apply_records(const Page& page, std::span<const Saved> records) {
+  std::optional<DetectorTime> earliest_window = DetectorTime::max();
+  for (const Saved& saved : records) {
+    const Trigger* trigger = ledger_.unsaved.find(saved.trigger);
+    if (trigger == nullptr) {
+      earliest_window.reset();
+      continue;
+    }
+    earliest_window = std::min(earliest_window, std::optional(trigger->window.begin));
+    ledger_.keys.mark_saved(trigger->decision, saved.missing.empty());
+    ledger_.unsaved.erase(saved.trigger);
+    ledger_.interim.erase(saved.trigger);
+  }
+  if (!records.empty()) {
+    ledger_.ungated[page.header.number] = {page, earliest_window};
+  }
+  std::erase_if(ledger_.ungated, [this](const auto& entry) {
+    return entry.first != target_.header.number && !target_.header.ungated.contains(entry.first);
+  });
+}
+
+void Follower::on_hole(const Hole& hole) {
+  const PageContents& lost = hole.contents;
+  ledger_.has_holes = true;
+  if (stage_ == Stage::finding_start) {
+    first_page_ = std::min(first_page_, lost.pages.begin);
+  } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {
+    spdlog::error("log pages {} to {} are lost", lost.pages.begin, lost.pages.end - 1);
+    follows_hole_ = true;
+    ledger_.in_holes.add(lost.accepted);
+    ledger_.in_holes.add(lost.saved);
+    ledger_.keys.doubt(lost.decision_times());
+    for (const TriggerRange triggers : lost.saved.ranges) {
+      ledger_.give_up(triggers);
+    }
+  }
+}
+
+void Follower::note_settings(const Page& page, const PageBody& body) {
+  if (const DumpLog& dumps = page.header.state.dumps;
+      dumps.hits_page == page.header.number && dumps.hits_page > ledger_.with_hits.hits_page) {
+    ledger_.with_hits = dumps;
+  }
+  for (const RunEvent& event : body.events) {
+    if (std::optional<RunEvent> restatement = as_restatement(event, page.header.number)) {
+      ledger_.settings = std::get<RunRestated>(restatement->what).start.settings;
+      ledger_.restatement = std::move(restatement);
+    } else if (const auto* configured = std::get_if<Configured>(&event.what);
+               configured != nullptr && page.header.number >= ledger_.configured_page) {
+      ledger_.configured = *configured;
+      ledger_.configured_page = page.header.number;
+    } else if (const auto* runs = std::get_if<ArchivedRuns>(&event.what);
+               runs != nullptr && stage_ == Stage::applying) {
+      ledger_.archived_runs = *runs;
+    }
+  }
+}
+
+bool Follower::knows_settings() const {
+  const RunNumber run = ledger_.header.state.run;
+  return run == RunNumber{0} || (ledger_.restatement && ledger_.restatement->run == run);
+}
+
+void Follower::finish() {
+  scan_.reset();
+  ledger_.current_at = aimed_at_;
+  const LogState& state = ledger_.header.state;
+  if (ledger_.configured_page != state.configured_page) {
+    ledger_.configured.reset();
+  }
+  if (!knows_settings()) {
+    ledger_.lacks_settings_of = state.run;
+    ledger_.restatement.reset();
+    ledger_.settings = settings_of(config_);
+    give_up_on_absent_modules(ledger_);
+  }
+  // A leader that met a hole may have given up triggers that this node, having read those pages, still has.
+  for (const TriggerRange triggers : state.abandoned.ranges) {
+    ledger_.give_up(triggers);
+  }
+  for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {
+    const TriggerId id = next->id;
+    if (is_settled(state, id, next->page) || is_in_closed_volume(state, id)) {
+      ledger_.give_up({id, id + 1});
+      next = ledger_.unsaved.after(id);
+    } else {
+      // A later volume may be closed before this one.
+      const LoggedVolume* volume = find_volume(state, unarchived_volume_of(state, id).value());
+      const bool is_cut = volume != nullptr && volume->is_cut();
+      next = ledger_.unsaved.after(
+          std::max(id, trigger_id(run_of(id), is_cut ? volume->triggers.end - 1 : max_trigger_number)));
+    }
+  }
+}
+
+}  // namespace pluck

@@ -1,0 +1,178 @@
+// What passes between the leader and its Planner, which may work on another thread.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/heap.h"
+#include "format/builder_messages.h"
+#include "trigger/model/budget.h"
+#include "trigger/model/cohort.h"
+#include "trigger/model/interim_record.h"
+#include "trigger/model/record_packs.h"
+
+namespace pluck {
+
+class LeftPackIndex;
+
+/// A trigger whose samples can be fetched now.
+struct Wish {
+  TriggerId id;
+  SampleRange samples;
+  ModuleList modules;
+  bool has_share = false;
+  /// For how long a slow clock has held it back, in tenths of a second. It is overdue that much sooner.
+  std::chrono::duration<uint16_t, std::deci> held{};
+  /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
+  SharedLinks only;
+  Cohort cohort;
+  uint32_t modules_elsewhere = 0;  ///< So many more are wanted of other shards.
+
+  size_t all_modules() const { return modules.size() + modules_elsewhere; }
+  uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
+};
+
+/// Triggers share a job, and so its deadline, if their own deadlines differ by no more than this.
+inline constexpr Duration deadline_slack = 300ms;
+
+using TaskNumber = Ordinal<struct TaskTag, uint64_t>;
+
+/// A job, and what the leader needs to know of it. A task is one job, and more if some links must be retried.
+struct Order {
+  Job job;
+  TaskNumber task;
+  uint32_t group = 0;
+  uint64_t bytes = 0;
+  Instant created;           ///< That of its task.
+  Instant ripe_at;           ///< That of its triggers. The wait for links that lag counts from then.
+  Duration delay{};          ///< For how long its task had been with the Dispatcher when it last left it.
+  RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
+  SampleIndex end;           ///< That of its task.
+  std::vector<uint32_t> failed_at;  ///< The latest builders that have left some of it undone.
+};
+
+/// The links that a task still lacks.
+struct Awaited {
+  std::vector<ModuleId> modules;  ///< Ascending.
+  RangeSet<LinkId> links;
+};
+
+/// Packs of earlier leaders that a task names in place of fetching their samples. It may have a thousand.
+struct TakenPacks {
+  struct Use {
+    ModuleId module;
+    uint32_t place = 0;  ///< In `packs`.
+  };
+
+  std::vector<PackRef> packs;
+  std::vector<Use> uses;  ///< By ascending module: the packs that it needs.
+};
+
+/// What one job has added to its task.
+struct Progress {
+  TaskNumber task;
+  std::vector<PackRef> packs;
+  std::vector<Gap> gaps;
+  Awaited awaited;
+  std::vector<ModuleRanges> spent;          ///< Only here to be freed by the thread that allocated them.
+  std::shared_ptr<const TakenPacks> taken;  ///< Only in a task's first, if at all.
+};
+
+/// A job's first report, without its gaps.
+struct FinishedJob {
+  uint32_t group = 0;
+  Instant created;
+  Instant sent;
+  Instant reported;
+  RangeSet<uint32_t> relieved;  ///< As in Job.
+  std::vector<Part> parts;
+};
+
+/// The unfinished jobs of one class of one group.
+struct JobBacklog {
+  uint64_t bytes = 0;
+  Instant since = never;      ///< The age of the oldest counts from then. None went out earlier.
+  bool is_saturated = false;  ///< Whether some wait for a builder, so that the others go as fast as they can.
+  uint64_t bytes_finished = 0;
+
+  Duration delay(Instant now) const { return now - std::min(since, now); }
+};
+
+/// What Wishes come to, in few bytes, since it goes to another core. Every sample of a piece is in one of its
+/// packs, unless it has a Lack.
+struct PieceBatch {
+  struct Piece {
+    TriggerId id;
+    uint32_t prefixes = 0;  ///< It has the next so many.
+    bool has_lack = false;  ///< The next one.
+  };
+  struct Lack {
+    std::vector<Gap> missing;
+    SharedLinks awaited;  ///< Nothing is said of these links. It is null in a final piece.
+  };
+
+  size_t final_pieces() const {
+    return pieces.size() -
+           std::ranges::count_if(lacks, [](const Lack& lack) { return lack.awaited != nullptr; });
+  }
+
+  std::vector<Piece> pieces;
+  std::vector<ListPrefix> prefixes;  ///< Of `lists`.
+  std::vector<PackList> lists;
+  std::vector<Lack> lacks;
+};
+
+/// The first five are as in PlanningInput.
+struct PlanningTerms {
+  RangeSet<uint32_t> forget;
+  bool is_room_short = false;
+  bool is_intake_behind = false;
+  std::optional<bool> waives_shares;
+  std::vector<int64_t> refused_samples;
+  std::shared_ptr<const LeftPackIndex> left_packs;  ///< Or null.
+};
+
+struct PlanningInput {
+  Instant now;
+  std::vector<ByClass<bool>> has_room;  ///< By group: whether a job would go out at once.
+  /// By module, or empty: what refused triggers have asked of modules that are over their share.
+  std::vector<int64_t> refused_samples;
+  std::optional<bool> waives_shares;  ///< For FairShares::waive(), if it is to be called.
+  /// From here on nothing is shared with what was planned before in these groups.
+  RangeSet<uint32_t> forget;
+  bool is_room_short = false;     ///< As in DiskRoom.
+  bool is_intake_behind = false;  ///< New decisions are waiting for the sequencer.
+  SharedLinks silent;             ///< As in ReadoutWatch.
+  std::vector<Progress> progress;
+  std::vector<Wish> wishes;
+  /// What does not fit it is left to later rounds.
+  Budget budget{INT64_MAX};
+};
+
+struct PlanningOutput {
+  /// Every sample of the trigger is in one of the lists, or in `missing`.
+  struct Record {
+    TriggerId id;
+    absl::InlinedVector<ListPrefix, 4> lists;  ///< Of PlanningOutput::lists.
+    std::vector<Gap> missing;
+    SharedLinks
+        awaited;  ///< Unless it is null, this is an interim record, which says nothing of these links.
+  };
+
+  std::vector<Order> orders;
+  std::vector<PackList> lists;
+  std::vector<Record> records;
+  std::vector<JobClass> module_classes;  ///< Where small triggers' new ranges go.
+  Instant due = never;                   ///< When the planner next has something to do without input.
+  bool is_behind = false;                ///< Whether some wishes are in no job yet.
+  uint64_t work = 0;                     ///< In the units of a Budget.
+
+  void clear() {
+    orders.clear();
+    lists.clear();
+    clear_for_reuse(records);
+    due = never;
+  }
+};
+
+}  // namespace pluck

@@ -1,0 +1,186 @@
+#include "trigger/sequencer/admission/disk_room.h"
+
+namespace pluck {
+namespace {
+
+/// Two earlier classes may each overtake a job, and store its samples again.
+constexpr uint64_t overtaking_copies = all_classes.size() - 1;
+/// Each node's fixed ballast has more than this for packs, so a run's first small triggers do not wait.
+constexpr uint64_t always_allocated = 256U << 10;
+/// A waiting trigger has no claim yet, so this is less than the rings' margin. A full disk says so at once.
+/// After that a trigger goes by the nodes that answer, since a silent one's disk may have been filled.
+constexpr Duration longest_allocation_wait = 300ms;
+constexpr Duration least_silence = longest_allocation_wait / 2;
+/// A client that holds back while the cluster is busy must get another chance for its smaller triggers.
+constexpr Duration refusal_memory = 10s;
+
+int64_t samples_of(const Trigger& trigger) {
+  return whole_frames(trigger.samples).size() * std::ssize(trigger.modules);
+}
+
+}  // namespace
+
+DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval)
+    : context_(context),
+      needs_(needs),
+      sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
+      overhead_(context.config, job_interval) {}
+
+void DiskRoom::add(const Trigger& trigger) {
+  refusing_since_ = never;
+  samples_[trigger.cohort] += samples_of(trigger);
+  last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size() +
+                      trigger.decision_bytes;
+  need_bound_ +=
+      samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
+  need_bound_ += overhead_.add(trigger);
+  if (awaited_bytes_ > 0 && last_taken_bytes_ >= awaited_bytes_) {
+    awaited_bytes_ = 0;  // It is in the need now.
+    if (is_allocated_for(0)) {
+      end_wait();
+    }
+  }
+}
+
+void DiskRoom::remove(const Trigger& trigger) {
+  overhead_.remove(trigger);
+  int64_t& samples = samples_[trigger.cohort];
+  samples -= samples_of(trigger);
+  if (samples == 0) {
+    samples_.erase(trigger.cohort);
+  }
+}
+
+uint64_t DiskRoom::need_of(int64_t all) const {
+  int64_t samples = 0;
+  for (const auto& [cohort, own] : samples_) {
+    samples += std::min(own, all);
+  }
+  return static_cast<uint64_t>(samples) * sample_bytes_ + overhead_.bytes();
+}
+
+/// The exact need costs a microsecond for each module, and a bound nearly always settles the question.
+bool DiskRoom::need_fits(uint64_t bytes) const {
+  if (need_bound_ <= bytes) {
+    return true;
+  }
+  if (bytes < overhead_.bytes()) {
+    return false;
+  }
+  const auto for_each_cohort = static_cast<int64_t>((bytes - overhead_.bytes()) / sample_bytes_ /
+                                                    std::max<size_t>(1, samples_.size()));
+  return needs_.total_fits(for_each_cohort) || need() <= bytes;
+}
+
+bool DiskRoom::is_allocated_for(uint64_t bytes) {
+  const uint64_t allocated = std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
+  if (need_bound_ + bytes > allocated) {
+    const uint64_t most = need_of(needs_.most_total_size());
+    need_bound_ = most + bytes <= allocated ? most : need();
+  }
+  return need_bound_ + bytes <= allocated;
+}
+
+bool DiskRoom::awaits_allocation(uint64_t bytes) {
+  if (is_allocated_for(bytes)) {
+    return false;
+  }
+  note_room();
+  if (is_allocated_for(bytes) || heard_bytes_ || !has_room_for(bytes)) {
+    return false;
+  }
+  if (const Instant now = context_.world.now(); awaited_since_ == never) {
+    awaited_since_ = now - (std::max(caught_up_at_, now) - now);
+  }
+  if (bytes > awaited_bytes_) {
+    awaited_bytes_ = bytes;
+    review_claim();
+  }
+  return true;
+}
+
+bool DiskRoom::is_allocation_late(uint64_t bytes) {
+  return heard_bytes_ && !is_allocated_for(bytes) && !fit_with(bytes, *heard_bytes_);
+}
+
+bool DiskRoom::is_short(uint64_t further_copies) const {
+  return !need_fits(free_bytes_ / (copies * (1 + overtaking_copies + further_copies)));
+}
+
+bool DiskRoom::admit(uint64_t bytes) {
+  if (!is_allocated_for(bytes)) {
+    note_room();  // So that awaits_allocation() learns nothing that would have changed this answer.
+  }
+  if (has_room_for(bytes)) {
+    return true;
+  }
+  refused_bytes_ = std::min(bytes, refused_bytes_.value_or(bytes));
+  refused_at_ = context_.world.now();
+  refusing_since_ = std::min(refusing_since_, refused_at_);
+  return false;
+}
+
+bool DiskRoom::refuses_all_that_come() const {
+  return refused_bytes_ && context_.world.now() < refused_at_ + refusal_memory &&
+         (last_taken_bytes_ == 0 || !has_room_for(last_taken_bytes_));
+}
+
+/// While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
+void DiskRoom::note_room() {
+  if (context_.blobs.can_store(BlobKind::page)) {
+    all_free_bytes_ = context_.blobs.free_bytes();
+    const uint64_t allocated = context_.blobs.allocated_bytes();
+    // Until all of a new dump's room is there, the triggers go on in what was allocated for them.
+    if (!is_allocated_for_dumps() && fit_with(for_dumps_, allocated)) {
+      allocated_for_dumps_ = for_dumps_;
+    }
+    allocated_bytes_ = allocated - std::min(allocated, allocated_for_dumps_);
+  }
+  set_aside(for_dumps_);
+}
+
+void DiskRoom::set_aside(uint64_t bytes) {
+  for_dumps_ = bytes;
+  allocated_for_dumps_ = std::min(allocated_for_dumps_, bytes);
+  free_bytes_ = all_free_bytes_ - std::min(all_free_bytes_, bytes);
+}
+
+void DiskRoom::review_claim() {
+  const RoomClaim::Need need{[this](uint64_t bytes) { return fit_with(awaited_bytes_, bytes); },
+                             [this] { return this->need() + awaited_bytes_; }};
+  const uint64_t claim = claim_.review(need, run_is_open_, context_.world.now());
+  context_.blobs.keep_room(claim_.to_allocate() + for_dumps_, claim + for_dumps_);
+}
+
+void DiskRoom::end_wait() {
+  const Instant now = context_.world.now();
+  caught_up_at_ =
+      now + std::min<Duration>(now - std::exchange(awaited_since_, never), longest_allocation_wait);
+  awaited_bytes_ = 0;
+}
+
+void DiskRoom::review_wait() {
+  if (awaited_since_ != never &&
+      (!run_is_open_ || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {
+    end_wait();
+  }
+  heard_bytes_.reset();
+  if (awaited_since_ <= context_.world.now() - longest_allocation_wait) {
+    heard_bytes_ = context_.blobs.free_bytes_heard_within(least_silence);
+  }
+  is_late_ = is_allocation_late(awaited_bytes_);
+  late_for_all_since_ = is_allocation_late(last_taken_bytes_) ? std::optional(awaited_since_) : std::nullopt;
+}
+
+void DiskRoom::review(bool run_is_open) {
+  run_is_open_ = run_is_open;
+  note_room();
+  review_wait();
+  review_claim();
+  if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
+    refused_bytes_.reset();
+    refusing_since_ = never;
+  }
+}
+
+}  // namespace pluck

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/config.h"
+#include "trigger/model/trigger.h"
+
+namespace pluck {
+
+/// The disk room that unsaved triggers may take beyond their samples (S4): their decisions, records and
+/// padding.
+///
+/// Packs and pages are written in whole blocks, so each tick of the job interval in which a window ends costs
+/// some, however small the trigger is. That holds until it is saved, since a link may lag at any time, and
+/// the triggers that wait for it are then stored one by one.
+class Overhead {
+ public:
+  Overhead(const Config& config, Duration job_interval);
+
+  /// Returns by how much bytes() has grown.
+  uint64_t add(const Trigger& trigger);
+  void remove(const Trigger& trigger);
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Tick {
+    uint64_t triggers = 0;
+    uint64_t modules = 0;
+  };
+
+  int64_t tick_of(const Trigger& trigger) const {
+    return trigger.window.end.time_since_epoch() / job_interval_;
+  }
+  uint64_t bytes_of(Tick tick) const;
+
+  Duration job_interval_;
+  uint64_t links_per_module_;
+  uint64_t most_packs_;  ///< In one tick.
+  absl::flat_hash_map<int64_t, Tick> ticks_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace pluck

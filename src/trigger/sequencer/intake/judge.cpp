@@ -1,0 +1,325 @@
+#include "trigger/sequencer/intake/judge.h"
+
+#include "format/own_refusals_message.h"
+#include "log/selection.h"
+#include "trigger/model/prefetch.h"
+#include "trigger/recovery/era_search.h"
+
+namespace pluck {
+namespace {
+
+/// Allows for a client whose clock is a little ahead.
+constexpr Duration lead_tolerance = 250ms;
+constexpr Duration forgetting_interval = 40ms;
+/// A few hundred decisions.
+constexpr int64_t work_per_turn = Budget::for_a_loop / 16;
+constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;
+constexpr uint64_t judgments_per_acceptance = 4;
+constexpr size_t traces_per_work = 8;
+
+const Refusal& over_its_share() {
+  static const Refusal refusal{RefusalReason::busy, "client backlog"};
+  return refusal;
+}
+
+}  // namespace
+
+Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
+             Throttle& throttle, Reprieve& reprieve, const RunControl& runs, Admission& admission,
+             const ModuleWatch& modules, Budget& budget, Hooks hooks)
+    : world_(context.world),
+      config_(context.config),
+      keys_(keys),
+      log_(log),
+      sessions_(sessions),
+      throttle_(throttle),
+      reprieve_(reprieve),
+      runs_(runs),
+      admission_(admission),
+      modules_(modules),
+      budget_(budget),
+      hooks_(std::move(hooks)),
+      whole_log_(whole_log_of(context, log.committed_state())),
+      old_decisions_(whole_log_, keys, budget,
+                     {.judge = std::bind_front(&Judge::on_old_decision, this),
+                      .on_unreadable_head = [this] { log_.change_state(); },
+                      .on_no_room = [this](Peer session) { sessions_.close(session); }}) {}
+
+bool Judge::step(DetectorTime now) {
+  now_ = now;
+  std::erase_if(awaiting_room_, [this](const auto& entry) { return !sessions_.is_open(entry.first); });
+  const Budget others = std::exchange(budget_, Budget(work_on_old_decisions));
+  old_decisions_.finish_searches_if_ready(world_.now());
+  if (!old_decisions_.is_searching() && std::chrono::abs(now - forgot_at_) >= forgetting_interval) {
+    forgot_at_ = now;
+    keys_.forget(now, key_retention(config_));
+  }
+  old_decisions_.start_searches_if_needed(log_.head().value(), world_.now());
+  return std::exchange(budget_, others).is_spent();
+}
+
+void Judge::judge_reprieved() {
+  reprieve_.judge_again(budget_, [this](Waiter waiter, ByteView decision, bool is_last_chance) {
+    budget_.spend(1);
+    if (!sessions_.is_open(waiter.session)) {
+      return true;
+    }
+    Candidate candidate = read_again(decision);
+    candidate.is_modest = throttle_.is_modest(waiter.session);
+    const bool is_done = judge(waiter, candidate, is_last_chance ? Turn::last_chance : Turn::reprieved);
+    pass_on_refusals();
+    return is_done;
+  });
+}
+
+bool Judge::holds(Peer peer) const {
+  const auto awaiting = awaiting_room_.find(peer);
+  return old_decisions_.has_enough_of(peer) ||
+         (awaiting != awaiting_room_.end() && admission_.awaits_room(awaiting->second));
+}
+
+size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog) {
+  const bool has_waited = awaiting_room_.erase(peer) > 0;
+  if (!sessions_.expect_answers(peer, first == 0 && !has_waited ? candidates.size() : 0)) {
+    sessions_.close(peer);
+    return candidates.size();
+  }
+  Throttle::Account& account = throttle_.account_of(peer);
+  is_late_ = throttle_.is_late(account, backlog);
+  too_many_ = 0;
+  const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
+  const std::shared_ptr<const RunSettings> settings = runs_.settings();
+  const auto prefetch_for = [this](const Candidate& candidate) {
+    keys_.prefetch(candidate.id);
+    prefetch(candidate.encoded.data());
+  };
+  size_t i = first;
+  // A small batch is over before the loop's own prefetching tells.
+  prefetch(candidates.data() + first, std::min(2 * prefetch_distance, candidates.size() - first));
+  for (const Candidate& next :
+       candidates.subspan(first, std::min(prefetch_distance, candidates.size() - first))) {
+    prefetch_for(next);
+  }
+  for (; i < candidates.size() && (i == first || budget_.left() > last_unit); ++i) {
+    prefetch(&candidates[std::min(i + 2 * prefetch_distance, candidates.size() - 1)]);
+    prefetch_for(candidates[std::min(i + prefetch_distance, candidates.size() - 1)]);
+    Candidate& candidate = candidates[i];
+    budget_.spend(complete_selection(candidate, *settings));
+    if (i > first || !has_waited) {
+      candidate.is_modest = account.count(candidate);
+    }
+    if (!judge({peer, candidate.tag}, candidate, Turn::first)) {
+      awaiting_room_[peer] = admission_.bytes_of(candidate);
+      break;
+    }
+    candidate.modules.clear();  // The batch stays until its last decision is judged.
+  }
+  pass_on_refusals();
+  throttle_.count_late(account, too_many_);
+  is_late_ = false;
+  return i;
+}
+
+/// A decision whose time is far from the present may deserve another refusal than `busy`, so it is asked for
+/// too. So are all that a client has cut short by a credit that has been lifted since.
+void Judge::on_excess(Peer peer, const Excess& excess) {
+  const TimeRange present{now_ - config_.buffer,
+                          now_ + max_lead - std::clamp(excess.longest_after, 0ns, max_lead)};
+  Throttle::Account& account = throttle_.account_of(peer);
+  Resubmit resubmit{excess.tag};
+  for (uint32_t place = 0; const auto [t, trace] : excess.traces) {
+    if (!account.has_credit() || !present.contains(t) || precedes_salvage(t) ||
+        !keys_.is_surely_new(t, trace)) {
+      resubmit.places.push_back(place);
+    }
+    ++place;
+  }
+  budget_.spend(excess.traces.size() / traces_per_work);
+  const size_t refused = excess.traces.size() - resubmit.places.size();
+  if (excess.traces.size() > max_submit_decisions || !sessions_.expect_answers(peer, refused > 0 ? 1 : 0)) {
+    sessions_.close(peer);
+    return;
+  }
+  if (!resubmit.places.empty()) {
+    world_.send(peer, resubmit);
+  }
+  const std::optional<Refusal> by_phase = refusal_by_phase();
+  throttle_.count_excess(account, by_phase ? 0 : refused);
+  if (refused > 0) {
+    send_refusal(peer, std::span(&excess.tag, 1), by_phase.value_or(over_its_share()), refused);
+  }
+}
+
+Candidate Judge::read_again(ByteView decision) {
+  Decoder decoder(decision);
+  Candidate candidate = read_candidate(decoder, *runs_.settings(), config_).value();
+  budget_.spend(decision.size() / Budget::decoded_bytes_per_unit +
+                complete_selection(candidate, *runs_.settings()));
+  return candidate;
+}
+
+void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) {
+  if (sessions_.is_open(waiter.session)) {
+    Candidate candidate = read_again(decision);
+    if (may_be_lost && keys_.find(candidate.id) == nullptr) {
+      sessions_.tell_unknown(waiter);
+      return;
+    }
+    judge(waiter, candidate, Turn::searched);
+    pass_on_refusals();
+  }
+}
+
+bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
+  if (candidate.validity == Candidate::Validity::malformed) {
+    refuse(waiter, {RefusalReason::invalid, candidate.problem});
+    return true;
+  }
+  if (candidate.sequential > 0) {
+    candidate.modules = sequential_modules(candidate.sequential, config_.detector, log_.state().cursor);
+  }
+  budget_.spend((Budget::per_trigger + candidate.modules.size()) / judgments_per_acceptance);
+  const KeyIndex::Entry* known = keys_.find(candidate.id);
+  if (known != nullptr && known->matches(candidate.fingerprint)) {
+    hooks_.on_retry(waiter, *known);
+  } else if (known == nullptr && turn != Turn::searched && !keys_.rules_out(candidate.id)) {
+    if (!old_decisions_.add(waiter, candidate.id, candidate.encoded)) {
+      sessions_.close(waiter.session);
+    }
+  } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr);
+             known == nullptr && may_be_from_lost_tail(candidate, refusal)) {
+    sessions_.tell_unknown(waiter);
+  } else if (refusal && refusal->reason == RefusalReason::busy && *refusal != over_its_share()) {
+    return on_no_room(waiter, candidate, *refusal, turn);
+  } else if (refusal) {
+    refuse(waiter, *refusal);
+  } else if (turn != Turn::searched && !candidate.is_dump &&
+             admission_.awaits_room(admission_.bytes_of(candidate))) {
+    return turn != Turn::first &&
+           on_no_room(waiter, candidate, {RefusalReason::busy, "backlog is full"}, turn);
+  } else {
+    budget_.spend_on_trigger(candidate.modules.size());
+    hooks_.on_accept(waiter, candidate);
+  }
+  return true;
+}
+
+bool Judge::on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn) {
+  if (turn == Turn::reprieved) {
+    return false;
+  }
+  const auto samples_last = [&] {
+    return candidate.window.begin + config_.buffer - modules_.clocks_of(candidate.modules, now_).end;
+  };
+  if (turn != Turn::first || !reprieve_.is_on() ||
+      !reprieve_.put_aside(waiter, candidate.encoded, samples_last())) {
+    refuse(waiter, refusal);
+  }
+  return true;
+}
+
+/// In their order of precedence.
+std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool conflicts) {
+  if (candidate.validity != Candidate::Validity::valid) {
+    return Refusal{RefusalReason::invalid, candidate.problem};
+  }
+  // A window needs one clock, of those that it could be meant for, by which it is neither too early nor too
+  // late. If it falls between two of them, detector time says which it is.
+  const Duration lead = candidate.is_dump ? max_dump_lead : max_lead;
+  const DetectorTime earliest = candidate.window.end - lead - lead_tolerance;
+  const DetectorTime clock = modules_.slowest_at(earliest, candidate.modules, now_);
+  if (clock < earliest || (now_ < earliest && candidate.window.end <= clock - config_.buffer)) {
+    return Refusal{RefusalReason::invalid,
+                   fmt::format("t, after: the window ends more than {:g} s from now", seconds(lead))};
+  }
+  if (conflicts) {
+    return Refusal{RefusalReason::conflict,
+                   "this key and time were accepted with another window, type or selector"};
+  }
+  if (std::optional<Refusal> refusal = refusal_by_phase()) {
+    return refusal;
+  }
+  if (candidate.is_dump) {
+    return hooks_.check_dump(candidate, clock);
+  }
+  std::optional<Refusal> refusal = admission_.check(candidate, clock);
+  const bool lacks_time = is_late_ || (!candidate.is_modest && !hooks_.can_plan(candidate));
+  if (!refusal && lacks_time && !admission_.has_own_room(candidate.share)) {
+    ++too_many_;
+    return over_its_share();
+  }
+  return refusal;
+}
+
+std::optional<Refusal> Judge::refusal_by_phase() const {
+  const LogState& state = log_.state();
+  if (state.phase == RunPhase::paused) {
+    return Refusal{RefusalReason::paused, "the run is paused"};
+  }
+  if (state.phase != RunPhase::running || state.counts.accepted == max_trigger_number) {
+    return Refusal{RefusalReason::no_run, "no run is taking triggers"};
+  }
+  return std::nullopt;
+}
+
+bool Judge::precedes_salvage(DetectorTime t) const {
+  return log_.state().salvaged_at && t < *log_.state().salvaged_at;
+}
+
+/// The tail may have had decisions up to `max_lead` beyond the salvage. Those are the times of the next run's
+/// first triggers, so they are doubted only once they are too late. Nor is a trigger turned away whose clock
+/// has yet to reach the salvage, as after a step back.
+bool Judge::may_be_from_lost_tail(const Candidate& candidate, const std::optional<Refusal>& refusal) const {
+  if (!log_.state().salvaged_at || (refusal && refusal->reason == RefusalReason::invalid)) {
+    return false;
+  }
+  if (precedes_salvage(candidate.id.t)) {
+    return refusal || !precedes_salvage(modules_.clocks_of(candidate.modules, now_).begin);
+  }
+  return refusal && refusal->reason == RefusalReason::too_late &&
+         precedes_salvage(candidate.id.t - max_lead - lead_tolerance);
+}
+
+/// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the
+/// others.
+void Judge::refuse(Waiter waiter, const Refusal& refusal) {
+  if (refused_.tags.empty() || refused_.refusal != refusal) {
+    pass_on_refusals();
+    refused_.session = waiter.session;
+    refused_.refusal = refusal;
+  }
+  refused_.tags.push_back(waiter.tag);
+}
+
+void Judge::on_own_refusals(Peer peer, uint32_t decisions) {
+  if (!sessions_.expect_answers(peer, 1)) {
+    sessions_.close(peer);
+    return;
+  }
+  send_refusal(peer, {&OwnRefusals::tag, 1},
+               {RefusalReason::invalid, "the client itself found it malformed, and has told its source why"},
+               decisions);
+}
+
+void Judge::pass_on_refusals() {
+  auto& [peer, refusal, tags] = refused_;
+  if (!tags.empty()) {
+    send_refusal(peer, tags, refusal, tags.size());
+    tags.clear();
+  }
+}
+
+void Judge::send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
+                         size_t decisions) {
+  if (log_.state().phase != RunPhase::stopped) {
+    log_.count_refusals(decisions);
+  }
+  RefusalTally& tally = tallies_[static_cast<size_t>(refusal.reason)];
+  tally.decisions += decisions;
+  tally.detail = refusal.detail;
+  // A conflict rests on another decision's acceptance, which must not be undone after the client has heard.
+  const bool rests_on_log = refusal.reason == RefusalReason::conflict;
+  sessions_.refuse(peer, tags, refusal, rests_on_log ? log_.after_commit() : log_.after_confirmation());
+}
+
+}  // namespace pluck

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "log/whole_log.h"
+#include "trigger/control/run_control.h"
+#include "trigger/readouts/module_watch.h"
+#include "trigger/sequencer/admission/admission.h"
+#include "trigger/sequencer/intake/old_decisions.h"
+#include "trigger/sequencer/intake/reprieve.h"
+#include "trigger/sequencer/intake/sessions.h"
+#include "trigger/sequencer/intake/throttle.h"
+
+namespace pluck {
+
+/// Finds each decision to be a retry, a refusal or a new trigger. No decision is refused or accepted until it
+/// is known not to be a retry (T3): one that may have been in a hole or a lost tail ends in `unknown`. None
+/// is judged once its session has ended (T1).
+class Judge {
+ public:
+  struct Hooks {
+    /// Must add the decision to the KeyIndex.
+    std::function<void(Waiter, Candidate&)> on_accept;
+    std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
+    /// Whether the leader will have time to plan it when its window ends.
+    std::function<bool(const Candidate&)> can_plan;
+    /// In place of Admission::check().
+    std::function<std::optional<Refusal>(const Candidate&, DetectorTime)> check_dump;
+  };
+
+  Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,
+        Reprieve& reprieve, const RunControl& runs, Admission& admission, const ModuleWatch& modules,
+        Budget& budget, Hooks hooks);
+
+  /// Sets the time for the batches that follow, and attends to the decisions that wait for the log, with
+  /// a small budget of their own. True if they have used it up.
+  bool step(DetectorTime now);
+  /// Judges the decisions that the Reprieve has put aside, while the budget lasts.
+  void judge_reprieved();
+  /// Whether the session's decisions must wait: it has many that wait for the log, or its next one waits for
+  /// its room on the disks to be allocated.
+  bool holds(Peer peer) const;
+  /// Judges one turn's worth, from `first` on. Returns where to go on.
+  size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
+  void on_excess(Peer peer, const Excess& excess);
+  void on_own_refusals(Peer peer, uint32_t decisions);
+  const std::vector<RefusalTally>& refusals() const { return tallies_; }
+
+ private:
+  /// Decisions of the batch in hand that have the same refusal.
+  struct Refused {
+    Peer session;
+    Refusal refusal;
+    std::vector<uint64_t> tags;
+  };
+
+  /// How a decision comes to be judged.
+  enum class Turn : uint8_t {
+    first,
+    searched,  ///< The log was searched for it. It waits for nothing more.
+    reprieved,
+    last_chance
+  };
+
+  Candidate read_again(ByteView decision);
+  void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
+  /// False if the caller must keep it, since it waits for its room.
+  bool judge(Waiter waiter, Candidate& candidate, Turn turn);
+  /// The same, for one that admission has turned away.
+  bool on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn);
+  std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
+  std::optional<Refusal> refusal_by_phase() const;
+  bool precedes_salvage(DetectorTime t) const;
+  /// For a decision that is not in the log, and would otherwise get this refusal, or be accepted.
+  bool may_be_from_lost_tail(const Candidate& candidate, const std::optional<Refusal>& refusal) const;
+  void refuse(Waiter waiter, const Refusal& refusal);
+  void pass_on_refusals();
+  void send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, size_t decisions);
+
+  World& world_;
+  const Config& config_;
+  KeyIndex& keys_;
+  LogWriter& log_;
+  Sessions& sessions_;
+  Throttle& throttle_;
+  Reprieve& reprieve_;
+  const RunControl& runs_;
+  Admission& admission_;
+  const ModuleWatch& modules_;
+  Budget& budget_;
+  Hooks hooks_;
+  WholeLog whole_log_;
+  OldDecisions old_decisions_;
+  Refused refused_;
+  std::vector<RefusalTally> tallies_ =
+      std::vector<RefusalTally>(static_cast<size_t>(last_of(RefusalReason{})) + 1);
+  std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.
+  bool is_late_ = false;                    ///< Whether the batch in hand is.
+  size_t too_many_ = 0;  ///< How many of its decisions were refused for lack of the leader's time.
+  DetectorTime now_;
+  DetectorTime forgot_at_;
+};
+
+}  // namespace pluck

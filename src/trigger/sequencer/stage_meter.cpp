@@ -1,0 +1,110 @@
+#include "trigger/sequencer/stage_meter.h"
+
+#include <algorithm>
+
+#include "core/groups.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration period = 2s;
+/// With fewer, the median says nothing of what is typical.
+constexpr size_t least_hosts = 3;
+/// A machine is slow if its parts take this many times the typical time, and this much longer.
+constexpr int slow_factor = 3;
+constexpr Duration slow_margin = 30ms;
+
+Duration time_of(const Part& part) {
+  return part.fetch_time + part.store_time;
+}
+
+}  // namespace
+
+StageMeter::StageMeter(const Config& config, Epoch epoch) : times_{.epoch = epoch} {
+  times_.groups.resize(ReadoutGroups(config).size());
+  for (const Node& builder : config.nodes_of(Role::builder)) {
+    const auto known =
+        std::ranges::find_if(hosts_, [&](const Host& host) { return host.pace.host == builder.host; });
+    host_of_builder_.push_back(known - hosts_.begin());
+    if (known == hosts_.end()) {
+      hosts_.push_back({.pace = {.host = builder.host}});
+    }
+  }
+  times_.builders.resize(host_of_builder_.size());
+}
+
+void StageMeter::count_batch(uint32_t group, Instant created, Instant sent, Instant now,
+                             std::span<const Part> parts) {
+  period_start_ = std::min(period_start_, now);
+  if (now >= period_start_ + period) {
+    compare_hosts(now);
+  }
+  const Part* slowest = nullptr;
+  for (const Part& part : parts) {
+    if (part.builder >= host_of_builder_.size() || time_of(part) <= 0ns) {
+      continue;
+    }
+    times_.builders[part.builder].fetch.add(part.fetch_time);
+    times_.builders[part.builder].store.add(part.store_time);
+    Host& host = hosts_[host_of_builder_[part.builder]];
+    host.time += time_of(part);
+    ++host.parts;
+    host.was_late = host.was_late || part.was_late;
+    slowest = slowest == nullptr || time_of(part) > time_of(*slowest) ? &part : slowest;
+  }
+  GroupStages& stages = times_.groups.at(group);
+  stages.queue.add(sent - created);
+  stages.relay.add(now - sent - (slowest != nullptr ? time_of(*slowest) : 0ns));
+  stages.fetch.add(slowest != nullptr ? slowest->fetch_time : 0ns);
+  stages.store.add(slowest != nullptr ? slowest->store_time : 0ns);
+}
+
+void StageMeter::count_relieved(const RangeSet<uint32_t>& builders) {
+  for (const Range<uint32_t> range : builders.ranges) {
+    for (uint32_t builder = range.begin; builder < range.end; ++builder) {
+      hosts_[host_of_builder_.at(builder)].was_relieved = true;
+    }
+  }
+}
+
+/// A period counts as its usual length however late it ends, or one slow part before a pause would be a long
+/// spell.
+void StageMeter::compare_hosts(Instant now) {
+  std::vector<Host*> working;
+  for (Host& host : hosts_) {
+    if (host.parts > 0) {
+      host.pace.part_time = std::exchange(host.time, {}) / std::exchange(host.parts, 0);
+      working.push_back(&host);
+    } else {
+      host.pace.slow_for = host.suspect_for = {};
+      host.was_relieved = false;
+    }
+  }
+  period_start_ = now;
+  slowest_ = {};
+  if (working.size() < least_hosts) {
+    return;
+  }
+  std::ranges::stable_sort(working, std::greater{}, [](const Host* host) {
+    return std::pair(host->was_relieved, host->pace.part_time);
+  });
+  const Duration typical = slowest_.typical_part_time = working[working.size() / 2]->pace.part_time;
+  for (Host* host : working) {
+    HostPace& pace = host->pace;
+    const bool is_slow = pace.part_time > std::max(slow_factor * typical, typical + slow_margin);
+    const bool was_relieved = std::exchange(host->was_relieved, false);
+    host->suspect_for = is_slow || was_relieved ? host->suspect_for + period : 0ns;
+    if (std::exchange(host->was_late, false) || is_slow || !was_relieved) {
+      pace.slow_for = host->suspect_for;
+    }
+    if (slowest_.hosts.size() < SlowestHosts::most_named) {
+      slowest_.hosts.push_back(pace);
+    }
+  }
+}
+
+SlowestHosts StageMeter::slowest(Instant now) const {
+  return now - 2 * period < period_start_ ? slowest_ : SlowestHosts{};
+}
+
+}  // namespace pluck

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <bit>
+
+#include "format/trigger_messages.h"
+#include "trigger/model/trigger.h"
+
+namespace pluck {
+
+/// The parts of a leader's status that count up.
+class StatusCounts {
+ public:
+  explicit StatusCounts(const Geometry& detector)
+      : detector_(detector),
+        status_{.waits = std::vector<uint64_t>(wait_buckets),
+                .modules = std::vector<ModuleStatus>(detector.modules)} {}
+
+  void count_accepted(const Trigger& trigger) {
+    const uint64_t bytes = detector_.module_bytes(trigger.samples);
+    for (const ModuleId module : trigger.modules) {
+      ++status_.modules[module.value].triggers;
+      status_.modules[module.value].bytes += bytes;
+    }
+  }
+
+  void count_saved(const Trigger& trigger, Instant now) {
+    const auto microseconds = static_cast<uint64_t>(std::max(0ns, now - trigger.ripe_at) / 1us);
+    ++status_.waits[std::min<size_t>(std::bit_width(microseconds), wait_buckets - 1)];
+    status_.incomplete += trigger.complete ? 0 : 1;
+  }
+
+  void count_dead_time(Duration length) { status_.dead_time += length; }
+
+  const TriggerStatus& status() const { return status_; }
+
+ private:
+  static constexpr size_t wait_buckets = 32;
+
+  Geometry detector_;
+  TriggerStatus status_;
+};
+
+}  // namespace pluck

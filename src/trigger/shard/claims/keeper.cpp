@@ -1,0 +1,223 @@
+#include "trigger/shard/claims/keeper.h"
+
+#include "trigger/model/keep_turns.h"
+#include "trigger/model/prefetch.h"
+
+namespace pluck {
+namespace {
+
+/// The Keeps of one review are for about this many modules, counted once for each of their nodes.
+constexpr size_t modules_per_review = 1U << 14;
+constexpr size_t most_asked_out_of_turn = 10ms / KeepTurns::least_turn;
+/// The frames that may be claimed whole reach this far back, and move on in steps.
+constexpr Duration recent_past = 300ms;
+constexpr Duration recent_step = 100ms;
+constexpr Duration least_buffer_for_recent = 2s;
+constexpr size_t few_triggers = 2048;
+/// Most triggers are saved before their nodes' next turn. This is more than a round brings.
+constexpr size_t most_released = 1U << 18;
+
+template <class T>
+const T& ahead_of(const T& item, const std::vector<T>& items) {
+  return items[std::min(&item - items.data() + prefetch_distance, items.size() - 1)];
+}
+
+/// No sum of a few such lengths overflows.
+constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
+
+/// The watches add up these times, and search the lists.
+bool is_sensible(const Kept& kept) {
+  return TimeRange{DetectorTime{}, end_of_time}.contains(kept.clock) &&
+         (!kept.served || (lengths.contains(kept.served->begin) && lengths.contains(kept.served->end))) &&
+         std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
+         std::ranges::is_sorted(kept.links, {}, &LinkProgress::link);
+}
+
+/// A board may send any timestamp, and that must not cost its node the answer.
+void limit_times(LinkProgress& link) {
+  link.lasted = std::clamp(link.lasted, 0ns, lengths.end);
+  link.offset = std::clamp(link.offset, lengths.begin, lengths.end);
+  link.unreported = std::clamp(link.unreported, lengths.begin, lengths.end);
+}
+
+}  // namespace
+
+Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
+               Epoch epoch)
+    : world_(world),
+      config_(config),
+      own_(block.readouts),
+      epoch_(epoch),
+      claims_(config, block.readouts, epoch),
+      routes_(world, config, builders, claims_),
+      readouts_(config.nodes_of(Role::readout).size()),
+      is_due_(readouts_.size()) {}
+
+void Keeper::take(ShardOrders& orders, Budget& budget) {
+  if (orders.inherited) {
+    passes().inherit(*orders.inherited);
+  }
+  auto modules = orders.modules.begin();
+  for (const ClaimOrder& claim : orders.claims) {
+    entries_.prefetch(ahead_of(claim, orders.claims).id);
+    TriggerPart part{claim.id, claim.samples, {modules, modules + claim.modules}};
+    modules += claim.modules;
+    budget.spend_on_trigger(part.modules.size());
+    const int64_t new_samples = claims_.claim(part);
+    const TriggerId id = part.id;
+    const uint32_t sets = unsecured_.add(id, part.modules);
+    awaited_sets_ += sets;
+    if (sets == 0) {
+      without_modules_.push_back(id);
+    }
+    entries_.try_emplace(id, std::move(part), new_samples, sets);
+  }
+  claims_.note_numbered(orders.numbered);
+  for (const auto& [id, awaited] : orders.narrows) {
+    Entry& entry = entries_.at(id);
+    budget.spend_on_trigger(entry.part.modules.size());
+    narrow(entry, awaited);
+  }
+  for (const TriggerId& id : orders.releases) {
+    entries_.prefetch(ahead_of(id, orders.releases));
+    const auto found = entries_.find(id);
+    PLUCK_CHECK(found != entries_.end());
+    if (const Entry& entry = found->second; entry.is_claimed) {
+      budget.spend_on_trigger(entry.part.modules.size());
+      claims_.release(entry.part);
+    }
+    awaited_sets_ -= found->second.unsecured;
+    entries_.erase(found);
+  }
+  lags_.note_behind(orders.behind);
+  if (orders.is_rank_confirmed) {
+    routes_.on_rank_answer(*orders.is_rank_confirmed);
+  }
+  if (orders.review != nullptr) {
+    review(*orders.review, *orders.facts);
+  }
+}
+
+/// Narrowed claims are dear, so a shard with none of the awaited links has none.
+void Keeper::narrow(Entry& entry, const SharedLinks& awaited) {
+  const auto is_awaited = [&](ModuleId module) {
+    return awaited->overlaps(config_.detector.links_of(module));
+  };
+  if (!entry.is_claimed) {
+    return;
+  }
+  entry.is_claimed = std::ranges::any_of(entry.part.modules, is_awaited);
+  if (entry.is_claimed) {
+    claims_.narrow(entry.part, awaited);
+  } else {
+    claims_.release(entry.part);
+  }
+}
+
+void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
+  const Instant now = world_.now();
+  for (const uint32_t index : own_) {
+    const ReadoutReview::Verdict& verdict = review.nodes[index];
+    is_due_[index] = is_due_[index] || verdict.is_due;
+    readouts_[index].is_out = verdict.is_out || deliveries_.has_given_up(index);
+    readouts_[index].is_cut_off = verdict.is_cut_off;
+    if (verdict.is_cut_off) {
+      deliveries_.forget(index);
+    }
+    deliveries_.test_path(index, now,
+                          [&](const Bytes& payload) { return routes_.send_echo(index, payload); });
+    claims_.pass_over(index, verdict.is_silent);
+    claims_.note_own_time(index, verdict.lead != 0ns);
+    routes_.note_lead(index, verdict.lead);
+  }
+  routes_.note_recorded(facts.recorded, facts.recorded_ends);
+  claims_.expect_windows(facts.next_windows);
+  claims_.set_endangered(config_.detector.sample_from(review.detector_now - config_.buffer + review.round));
+  claims_.set_recent(recent_frames(review));
+  claims_.review();
+  lags_.review(facts.log.excluded);
+  // Triggers wait for these nodes' word.
+  if (lags_.awaited().size() <= most_asked_out_of_turn) {
+    for (const uint32_t readout : lags_.awaited()) {
+      is_due_[readout] = true;
+    }
+  }
+  send_keeps();
+  free_spare_memory();
+}
+
+/// A node whose buffer is short would take a claim on these for a late one.
+SampleRange Keeper::recent_frames(const ReadoutReview& review) const {
+  if (config_.buffer < least_buffer_for_recent || !review.knows_time) {
+    return {};
+  }
+  const DetectorTime step = review.detector_now - review.detector_now.time_since_epoch() % recent_step;
+  return whole_frames(config_.detector.samples_in({step - recent_past, step + 2 * recent_step}));
+}
+
+/// After a long step all nodes are due at once. Those that do not fit this review come first in the next.
+void Keeper::send_keeps() {
+  size_t modules = 0;
+  for (size_t turn = 0; turn < own_.size(); ++turn) {
+    const size_t place = (first_polled_ + turn) % own_.size();
+    if (modules >= modules_per_review) {
+      first_polled_ = place;
+      return;
+    }
+    if (const uint32_t index = own_[place]; is_due_[index] || claims_.is_urgent(index)) {
+      is_due_[index] = !routes_.send_keep(index);
+      modules += is_due_[index] ? 0 : claims_.modules_on(index);
+    }
+  }
+}
+
+void Keeper::free_spare_memory() {
+  if (unsecured_.size() > 2 * awaited_sets_ + most_released) {
+    unsecured_.erase_if([this](TriggerId id) { return !entries_.contains(id); });
+  }
+  if (entries_.capacity() > 16 * entries_.size() + few_triggers) {
+    entries_.rehash(0);
+  }
+}
+
+void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardReport& report) {
+  if (!std::ranges::binary_search(own_, readout) || kept.epoch != epoch_) {
+    return;
+  }
+  const std::optional<ReadoutRoutes::Answer> answer = routes_.on_kept(readout, kept, came_via_builder);
+  report.asks_rank = routes_.take_rank_question() || report.asks_rank;
+  if (!answer || !is_sensible(kept)) {
+    return;
+  }
+  std::ranges::for_each(kept.links, limit_times);
+  claims_.on_kept(readout, kept);
+  // Samples that may soon be given up must not be promised.
+  const WorkVerdict work = deliveries_.judge(readout, world_.now());
+  kept.through = work.failing_since ? TriggerId{} : kept.through;
+  unsecured_.acknowledge(readout, kept.through);
+  readouts_[readout].last = kept;
+  ++readouts_[readout].answers;
+  report.answers.push_back({readout, std::move(kept), answer->asked_at, work});
+}
+
+void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
+  std::ranges::copy(std::exchange(without_modules_, {}), std::back_inserter(secured));
+  for (std::optional<TriggerId> id; !budget.is_spent() && (id = unsecured_.take());) {
+    budget.spend(Budget::per_trigger);
+    if (const auto found = entries_.find(*id); found != entries_.end()) {
+      --awaited_sets_;
+      if (--found->second.unsecured == 0) {
+        secured.push_back(*id);
+      }
+    }
+  }
+}
+
+void Keeper::audit(ShardAudit& audit) {
+  audit.size = claims_.size();
+  audit.overfull = claims_.overfull_modules([this](uint32_t readout) { return !readouts_[readout].is_out; });
+  std::ranges::copy_if(own_, std::back_inserter(audit.detoured),
+                       [this](uint32_t readout) { return routes_.is_reached_by_detour(readout); });
+}
+
+}  // namespace pluck
