@@ -11,7 +11,7 @@ namespace pluck {
 
 using FormatVersion = uint32_t;
 
-inline constexpr FormatVersion newest_version = 5;
+inline constexpr FormatVersion newest_version = 6;
 /// Pages of every version are read, but version 1's messages had no checksum and are not spoken.
 inline constexpr FormatVersion oldest_spoken_version = 2;
 /// The version in which a leader writes pages. Readers of earlier versions can follow the log up to it.
