@@ -6,8 +6,8 @@ import pytest
 
 from checker.detector import MS, SECOND
 from harness.client import window
+from harness.livetime import livetime
 from harness.waiting import now
-from test_livetime import livetime
 
 
 @pytest.mark.parametrize("restarts", [True, False])

@@ -2,12 +2,12 @@
 
 import time
 
+from harness.archivers import wait_until_archived
 from harness.archives import archive, folders
 from harness.client import decision
+from harness.dumps import PATIENT
 from harness.histories import STORAGE, cut_power, start_without
 from harness.waiting import eventually
-from test_archivers import wait_until_archived
-from test_using_dumps import PATIENT
 
 
 def test_a_run_whose_last_event_comes_after_a_cold_start(running):

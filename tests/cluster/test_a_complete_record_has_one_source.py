@@ -9,10 +9,10 @@ from checker.detector import MS, SECOND
 from harness import processes
 from harness.boards import FRAME, UDP, Board, packet
 from harness.client import window
+from harness.clocks import SettableClock
+from harness.passes import ONE_LINK, Link, Source, save, values_in
+from harness.real_links import wait_for_a_complete_record
 from harness.waiting import now, sleep_until
-from test_sound_packets_become_part_of_the_record import wait_for_a_complete_record
-from test_two_passes import ONE_LINK, Link, Source, save, values_in
-from test_wrong_clocks import SettableClock
 
 DETECTOR = dataclasses.replace(ONE_LINK, buffer_s=20)
 

@@ -1,6 +1,6 @@
 """A storage node can be added as the manual says, also under the number of one that was dropped."""
 
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
 
 
 def test_the_cluster_starts(running):

@@ -1,9 +1,9 @@
 """Finding the configuration in force opens nothing in the archive's folders."""
 
+from harness.archivers import SHORT_VOLUMES
 from harness.file_server import FileServer
 from harness.histories import SMALL, save
 from harness.waiting import eventually
-from test_archivers import SHORT_VOLUMES
 
 
 def test_the_cluster_starts_while_the_first_folder_hangs(configured, cleanup):

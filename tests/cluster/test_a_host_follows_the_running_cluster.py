@@ -3,9 +3,9 @@
 import signal
 import time
 
+from harness.edits import many_hosts
 from harness.histories import SMALL_DETECTOR, Machines, wait_for_the_notes
 from harness.waiting import eventually
-from test_restores import many_hosts
 
 
 def test_one_hosts_restart_takes_no_edit_that_waits(configured):

@@ -2,9 +2,9 @@
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
+from harness.dumps import accepted
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, within
-from test_dump_faults import accepted
 
 
 @open_bug(1401, "a waiting dump keeps only half of the disks")

@@ -5,8 +5,8 @@ import pytest
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.boards import SLOW, UDP, Board, frame_at, packet, read, wait_for_samples
+from harness.livetime import livetime
 from harness.waiting import now, sleep_until
-from test_livetime import livetime
 
 LAG = 6 * SECOND
 

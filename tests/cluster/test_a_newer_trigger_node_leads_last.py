@@ -1,7 +1,7 @@
 """A trigger node that was restarted as a newer version does not write pages that the others cannot read."""
 
+from harness.histories import SMALL, save
 from harness.last_release import THIS_VERSION, installed, last_release
-from test_identity import SMALL, save
 
 
 def test_the_earlier_release_goes_on_reading(running):

@@ -4,19 +4,12 @@ import time
 
 import pytest
 
-from checker.detector import MS, Detector
+from checker.detector import MS
 from harness import blobs
 from harness.client import decision
-from harness.exports import exported
+from harness.excerpts import WIDE, samples_in
+from harness.holes import cold_start_without
 from harness.waiting import now
-from test_holes import cold_start_without
-
-WIDE = Detector(modules=1, channels=32, sample_period_ns=4000, buffer_s=2)
-
-
-def samples_in(folder):
-    (record,) = exported(folder)
-    return sum(span["count"] for fragment in record["fragments"] for span in fragment["spans"])
 
 
 @pytest.mark.parametrize("back", [2, 1])

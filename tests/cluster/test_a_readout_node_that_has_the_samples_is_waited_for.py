@@ -5,13 +5,13 @@ import subprocess
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness.archivers import SHORT_VOLUMES, assert_each_has_all, wait_until_archived
 from harness.archives import volumes
 from harness.awaited import awaited_alarm
 from harness.boards import UDP, Board, packet
 from harness.client import decision, window
 from harness.freeing import wait_until_freed
 from harness.waiting import PATIENCE_S, eventually, now, within
-from test_archivers import SHORT_VOLUMES, archiving, assert_each_has_all, wait_until_archived  # noqa: F401
 
 HOSTS = {
     "control": [f"{role}-{n}" for role in ("trigger", "etcd", "storage") for n in range(3)] + ["monitor-0"],
@@ -69,7 +69,7 @@ def test_a_cut_for_longer_than_the_buffer_costs_no_samples(running):
     assert_outlasts(cluster, accept_before(cut, cluster), cluster.network.heal)
 
 
-def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F811
+def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):
     cluster, pair = archiving(SHORT_VOLUMES, detector=NARROW)
     pids, mends = cluster.pids("readout-0"), []
     client = accept_before(lambda: mends.append(cluster.fail("pause", "readout-0", pids=pids)), cluster)
@@ -103,7 +103,7 @@ def test_runs_and_the_archive_go_on_while_a_trigger_waits(archiving):  # noqa: F
     assert cluster.objects("get", "--archive", pair[0], "--run", *waiter.trigger) == [record]
 
 
-def test_a_retry_of_a_late_record_needs_no_later_run(archiving):  # noqa: F811
+def test_a_retry_of_a_late_record_needs_no_later_run(archiving):
     cluster, pair = archiving(detector=NARROW)
     pids, mends = cluster.pids("readout-0"), []
     client = accept_before(lambda: mends.append(cluster.fail("pause", "readout-0", pids=pids)), cluster)

@@ -4,11 +4,12 @@ import time
 
 import pytest
 
+from checker.detector import MS
 from harness import blobs
 from harness.client import decision
+from harness.excerpts import WIDE, samples_in
+from harness.holes import cold_start_without
 from harness.waiting import now
-from test_a_partly_regained_record_is_exported_again import MS, WIDE, samples_in
-from test_holes import cold_start_without
 
 
 @pytest.mark.parametrize("one_is_back", [False, True])

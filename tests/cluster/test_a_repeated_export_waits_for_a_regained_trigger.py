@@ -6,8 +6,8 @@ from checker.detector import SECOND, Detector
 from harness import blobs
 from harness.client import decision
 from harness.exports import exported
+from harness.histories import STORAGE, save
 from harness.waiting import eventually, now
-from test_identity import STORAGE, save
 
 
 @pytest.mark.parametrize("is_early", [False, True])

@@ -5,8 +5,8 @@ import time
 
 from harness import blobs
 from harness.folders import back_up, put_in_place
-from test_holes import cold_start_without
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
+from harness.holes import cold_start_without
 
 # A read waits that long for the retired node, which may have a copy.
 READ_PATIENCE_S = 30

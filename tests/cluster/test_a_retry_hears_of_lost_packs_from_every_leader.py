@@ -5,8 +5,7 @@ import time
 
 import pytest
 
-from test_copies_after_a_takeover import commit_a_record_whose_copies_are_out_of_reach
-from test_copies_when_saved import LONG_BUFFER
+from harness.copies import LONG_BUFFER, commit_a_record_whose_copies_are_out_of_reach
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])

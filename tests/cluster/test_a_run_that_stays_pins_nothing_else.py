@@ -5,12 +5,12 @@ import signal
 import pytest
 
 from harness import blobs
+from harness.archivers import answers, await_freed, retried, run_lines, start_next_in_new_files
 from harness.archives import archive, folders, held_before_rename, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, cut_power, save, start_hosts, take_run, verdict
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
-from test_freed_log import answers, await_freed, retried, run_lines
 
 
 def await_mostly_freed(cluster, folder, run, seconds=PATIENCE_S):
@@ -19,14 +19,6 @@ def await_mostly_freed(cluster, folder, run, seconds=PATIENCE_S):
     eventually(
         lambda: len(numbers & set(blobs.pages(cluster))) < len(numbers) / 2, f"run {run}'s log to go", seconds
     )
-
-
-def start_next_in_new_files(cluster):
-    """A file of pages is written again only once half of them are freed."""
-    cluster.stop_run()
-    cluster.down()
-    cluster.up()
-    cluster.start_run()
 
 
 MOVED_PAGES_STAY = open_bug(

@@ -6,8 +6,8 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import window
+from harness.room import on_disks
 from harness.waiting import eventually, now
-from test_room import on_disks
 
 DETECTOR = Detector(modules=4, links_per_module=1, channels=96, buffer_s=6)
 

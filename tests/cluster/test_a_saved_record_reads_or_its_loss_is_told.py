@@ -10,6 +10,7 @@ from checker.detector import Detector
 from harness import archives, processes
 from harness.blobs import packs
 from harness.client import decision
+from harness.copies import racks_for, shape
 from harness.histories import (
     SMALL,
     STORAGE,
@@ -24,7 +25,6 @@ from harness.histories import (
 from harness.known_bugs import TRIES, known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, within
-from test_racks import racks_for, shape
 
 DETECTOR = Detector(modules=2)
 WAIT_FOR_A_WITNESS_S = 0.4

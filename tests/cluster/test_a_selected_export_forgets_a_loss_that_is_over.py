@@ -4,8 +4,8 @@ import pytest
 
 from harness import blobs
 from harness.client import decision
-from test_holes import cold_start_without
-from test_identity import SMALL
+from harness.histories import SMALL
+from harness.holes import cold_start_without
 
 
 @pytest.mark.parametrize("lost_type", ["wanted", "other"])

@@ -9,8 +9,8 @@ import pytest
 
 from checker.detector import Detector
 from harness import processes
+from harness.dumps import dump
 from harness.waiting import eventually, now
-from test_dump_faults import dump
 
 # 102 MB/s. At low rates the packs that the writer may have in hand cover a short dump.
 DETECTOR = Detector(modules=8, channels=64, sample_period_ns=10_000, buffer_s=8)

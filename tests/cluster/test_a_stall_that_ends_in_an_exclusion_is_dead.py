@@ -6,7 +6,7 @@ import pytest
 
 from checker.detector import SECOND
 from harness.boards import SLOW, UDP, Board, packet, wait_for_samples
-from test_livetime import livetime
+from harness.livetime import livetime
 
 
 @pytest.mark.parametrize("is_excluded", [True, False])

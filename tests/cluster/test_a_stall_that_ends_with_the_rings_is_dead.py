@@ -5,9 +5,9 @@ import time
 import pytest
 
 from checker.detector import SECOND
+from harness.livetime import dead_on_module_0
+from harness.real_links import delete_rings
 from harness.waiting import now
-from test_link_faults import delete_rings
-from test_livetime_accuracy import dead_on_module_0
 
 
 def uncounted(running, loses_rings, leader_dies=False):

@@ -4,11 +4,11 @@ import shutil
 import signal
 
 from harness import processes
+from harness.archivers import frozen_worker, restart_archiver, wait_until_archived
 from harness.archives import archive, contents, folders, held_before_rename, manifest, volumes
 from harness.histories import SMALL, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
-from test_archivers import archiving, frozen_worker, restart_archiver, wait_until_archived  # noqa: F401
 
 
 def named(folder):
@@ -41,7 +41,7 @@ def test_the_command_names_no_folder_that_it_still_writes_or_copies(running):
         assert volumes(pair[1]) == named(pair[1]) and contents(pair[1]) == contents(a)
 
 
-def test_a_copy_that_an_archiver_makes_up_for_is_named_last(archiving):  # noqa: F811
+def test_a_copy_that_an_archiver_makes_up_for_is_named_last(archiving):
     cluster, pair = archiving()
     name_a_volume_that_the_leader_does_not_hear_of(cluster, pair)
     shutil.rmtree(*named(pair[1]))  # As if it had died between its two renames.
@@ -56,7 +56,7 @@ def test_a_copy_that_an_archiver_makes_up_for_is_named_last(archiving):  # noqa:
 
 
 @open_bug(806, "a volume that has left both folders can come again with other files")
-def test_a_volume_that_has_gone_to_tape_does_not_come_again_with_other_files(archiving):  # noqa: F811
+def test_a_volume_that_has_gone_to_tape_does_not_come_again_with_other_files(archiving):
     cluster, pair = archiving()
     name_a_volume_that_the_leader_does_not_hear_of(cluster, pair)
     on_tape = manifest(*named(pair[1]))

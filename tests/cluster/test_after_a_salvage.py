@@ -5,12 +5,12 @@ import shutil
 import pytest
 
 from harness import blobs
+from harness.archivers import wait_until_archived
 from harness.archives import archive, folders, logged_packs
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import SMALL, TWO, cut_power, save, start_hosts
 from harness.waiting import eventually, now
-from test_archivers import archiving, wait_until_archived  # noqa: F401
 
 
 def save_until_only_two_have_a_pack(cluster):
@@ -79,7 +79,7 @@ def test_a_folder_that_cannot_be_read_hides_no_loss(running):
 
 
 @pytest.fixture
-def forgotten(archiving):  # noqa: F811
+def forgotten(archiving):
     """A cluster whose log no longer knows that run 1 is archived, with that run's decisions and records."""
     cluster, _ = archiving()
     lines = save_until_only_two_have_a_pack(cluster)

@@ -6,8 +6,8 @@ from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
 from harness.heavy import HEAVY
 from harness.layout import striped_hosts
+from harness.room import on_disks
 from harness.waiting import now, sleep_until
-from test_room import on_disks
 
 MIB = 1 << 20
 

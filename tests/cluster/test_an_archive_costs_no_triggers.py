@@ -7,10 +7,9 @@ from harness import archives, processes
 from harness.client import decision
 from harness.freeing import wait_until_freed
 from harness.waiting import now
-from test_archivers import archiving  # noqa: F401
 
 
-def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tape(archiving):  # noqa: F811
+def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tape(archiving):
     cluster, pair = archiving()
     cluster.pluck("exclude", "--module", 1)
     dump = decision("excluded burst", now(), 0, 280 * SECOND, modules=[1], dump=True, send=0)
@@ -29,7 +28,7 @@ def test_a_new_leader_takes_decisions_within_the_window_of_a_dump_that_is_on_tap
     assert client.heard("saved"), client.heard("unknown", "refused")
 
 
-def test_empty_disks_are_not_called_full_after_a_stall(archiving):  # noqa: F811
+def test_empty_disks_are_not_called_full_after_a_stall(archiving):
     cluster, _ = archiving(detector=Detector(modules=2))
     pids, begin, length_s = cluster.pids(*cluster.names("storage")), now(), 14
     client = cluster.client([decision(str(t), t) for t in range(begin, begin + length_s * SECOND, 10 * MS)])

@@ -1,6 +1,5 @@
 """Physicists get just the data that they ask for: excerpts, decisions, searches, followers and pulses."""
 
-import base64
 import datetime
 import json
 import shutil
@@ -15,36 +14,15 @@ from checker.detector import MS, SECOND, US
 from harness import blobs
 from harness.archives import archive, folders
 from harness.client import decision, window
+from harness.excerpts import excerpt
 from harness.exports import comparable, exported, listed_files
 from harness.histories import SMALL, save
+from harness.holes import cold_start_without, take_run
 from harness.tables import exported_tables
 from harness.waiting import PATIENCE_S, now
-from test_holes import cold_start_without, take_run
-from test_python import pluck  # noqa: F401
 
 
-def excerpt(record, links, samples, sample_bytes):
-    """What `get` must print of a whole record."""
-
-    def cut(parts):
-        for part in parts:
-            first, end = max(part["first"], samples.start), min(part["first"] + part["count"], samples.stop)
-            kept = {**part, "first": first, "count": end - first}
-            if "samples" in part:
-                data = base64.b64decode(part["samples"])[(first - part["first"]) * sample_bytes :]
-                kept["samples"] = base64.b64encode(data[: (end - first) * sample_bytes]).decode()
-            if first < end:
-                yield kept
-
-    fragments = [
-        {"link": each["link"], "spans": list(cut(each["spans"])), "missing": list(cut(each["missing"]))}
-        for each in record["fragments"]
-        if each["link"] in links
-    ]
-    return {**record, "fragments": fragments}
-
-
-def both_sources(cluster, pluck, runs):  # noqa: F811
+def both_sources(cluster, pluck, runs):
     """The options and the Python reader of the cluster, and then of an archive of its runs."""
     yield (), pluck.Cluster(cluster.config)
     pair = folders(cluster)
@@ -59,7 +37,7 @@ def names(records):
     return [(record["run"], record["key"]) for record in records]
 
 
-def test_excerpts_and_decisions_are_the_same_everywhere(running, pluck):  # noqa: F811
+def test_excerpts_and_decisions_are_the_same_everywhere(running, pluck):
     cluster = running(faults=[{"kind": "drop", "link": 3, "length_s": 0.004, "every_s": 0.01}])
     t = now() + 300 * MS
     hits = [{"link": 3, "t": t, "charge": 2**62}, {"link": 14, "t": t - 7, "charge": -3}]
@@ -122,7 +100,7 @@ def test_excerpts_and_decisions_are_the_same_everywhere(running, pluck):  # noqa
         reader.waveforms(1, links=[16])
 
 
-def test_searches_span_runs_and_comments_stay_with_them(configured, pluck):  # noqa: F811
+def test_searches_span_runs_and_comments_stay_with_them(configured, pluck):
     cluster = configured()
     cluster.up()
     daq, comments = pluck.Cluster(cluster.config), ['cosmics, "HV" at 90 µA', "two\nlines", ""]
@@ -183,7 +161,7 @@ def test_searches_span_runs_and_comments_stay_with_them(configured, pluck):  # n
         daq.status()
 
 
-def test_a_follower_gets_each_record_once_in_the_order_of_saving(running, pluck):  # noqa: F811
+def test_a_follower_gets_each_record_once_in_the_order_of_saving(running, pluck):
     cluster = running()
     daq, client = pluck.Cluster(cluster.config), cluster.client()
     save(cluster, "before", 1)
@@ -224,7 +202,7 @@ def test_a_follower_gets_each_record_once_in_the_order_of_saving(running, pluck)
     assert given == [*left, "next0"]
 
 
-def test_a_follower_gives_all_that_is_left_and_then_names_the_loss(running, pluck):  # noqa: F811
+def test_a_follower_gives_all_that_is_left_and_then_names_the_loss(running, pluck):
     cluster = running(**SMALL)
     take_run(cluster, 5)
     cold_start_without(cluster, blobs.page_with(cluster, "key-003"))
@@ -234,7 +212,7 @@ def test_a_follower_gives_all_that_is_left_and_then_names_the_loss(running, pluc
     assert seen == [1, 2, 4, 5]
 
 
-def test_pulses_come_at_their_times_with_their_window_type_and_selector(running, pluck):  # noqa: F811
+def test_pulses_come_at_their_times_with_their_window_type_and_selector(running, pluck):
     cluster = running()
     daq = pluck.Cluster(cluster.config)
     options = ("--seconds", 0.5, "--before", "0.1ms", "--after", 60_000, "--type", "laser", "--sequential", 1)

@@ -5,13 +5,11 @@ import shutil
 import pytest
 
 from harness import blobs
+from harness.archivers import SHORT_VOLUMES, await_freed, retried, wait_for_alarm, wait_until_archived
 from harness.archives import archive, blobs_in, folders, manifest, volumes
 from harness.client import decision
 from harness.histories import SMALL, release, save
 from harness.waiting import eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
-from test_freed_log import await_freed, retried
-from test_python import pluck  # noqa: F401
 
 
 def archive_half_a_run(cluster, pair):
@@ -29,7 +27,7 @@ def start_with(cluster, pair):
     cluster.up()
 
 
-def test_a_run_is_read_from_old_and_new_folders_and_at_their_new_paths(archiving):  # noqa: F811
+def test_a_run_is_read_from_old_and_new_folders_and_at_their_new_paths(archiving):
     cluster, old = archiving(SHORT_VOLUMES)
     first = decision("first", modules="all")
     cluster.submit(first)
@@ -54,7 +52,7 @@ def test_a_run_is_read_from_old_and_new_folders_and_at_their_new_paths(archiving
     assert f"volume 1 is missing from {old[1]}" in verdict.stdout + verdict.stderr
 
 
-def test_a_release_hides_no_samples_that_were_archived_before(archiving):  # noqa: F811
+def test_a_release_hides_no_samples_that_were_archived_before(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     away = archive_half_a_run(cluster, pair)
     early = cluster.objects("get", "1-3")
@@ -75,7 +73,7 @@ def test_a_release_hides_no_samples_that_were_archived_before(archiving):  # noq
     assert "--archive reads those" in cluster.pluck("get", 1, expect=1).stderr
 
 
-def test_volumes_that_come_and_go_under_readers_mislead_none(running, pluck):  # noqa: F811
+def test_volumes_that_come_and_go_under_readers_mislead_none(running, pluck):
     cluster = running(**SMALL)
     save(cluster, "first", 1)
     follower = pluck.Cluster(cluster.config).waveforms(1, follow=True)
@@ -114,7 +112,7 @@ def archive_without_a_page(cluster, pair):
     return lost, whole, [each for each in whole if manifest(each)["lost"]["log_pages"]]
 
 
-def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noqa: F811
+def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     lost, whole, lossy = archive_without_a_page(cluster, pair)
     eventually(lambda: cluster.objects("runs", expect=None)[0]["samples"] == "archived", "`runs` to say so")
@@ -128,7 +126,7 @@ def test_accepting_a_loss_needs_only_the_volumes_that_list_it(archiving):  # noq
     eventually(lambda: min(blobs.pages(cluster), default=0) > lost.page + 1, "the log to be freed further")
 
 
-def test_a_loss_can_be_accepted_after_its_volume_was_deleted(archiving):  # noqa: F811
+def test_a_loss_can_be_accepted_after_its_volume_was_deleted(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     lost, _, lossy = archive_without_a_page(cluster, pair)
     before = blobs_in(pair[0])

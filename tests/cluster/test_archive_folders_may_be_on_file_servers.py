@@ -9,6 +9,7 @@ import h5py
 import pytest
 
 from harness import archives, blobs
+from harness.archivers import SHORT_VOLUMES
 from harness.client import decision
 from harness.cluster import BINARY
 from harness.file_server import FileServer, HidingServer, read_first
@@ -17,7 +18,6 @@ from harness.histories import SMALL, save
 from harness.known_bugs import known_bug, open_bug
 from harness.processes import is_alive
 from harness.waiting import eventually, within
-from test_archivers import SHORT_VOLUMES
 
 
 def with_a_stopped_run(running):

@@ -20,7 +20,6 @@ from harness.heavy import HEAVY, play
 from harness.histories import SMALL, back_up_all, begin_anew, release, restore_on_new_hosts, save, take_run
 from harness.waiting import PATIENCE_S, eventually, now
 from harness.web import Site
-from test_python import pluck  # noqa: F401
 
 NO_CLUSTER = {"PLUCK_CONFIG": "/nonexistent/pluck.toml"}
 
@@ -72,7 +71,7 @@ def samples_of(reader):
     return [(w.record, w.array.tolist()) for w in reader.waveforms(1)]
 
 
-def test_every_reader_gives_what_it_gave_before(running, pluck):  # noqa: F811
+def test_every_reader_gives_what_it_gave_before(running, pluck):
     cluster, _ = varied_run(running)
     daq, site, pair = pluck.Cluster(cluster.config), Site(cluster), folders(cluster)
 
@@ -236,7 +235,7 @@ def test_a_reader_goes_on_when_its_run_is_archived_under_it(running):
     assert rest[-2:] == json_lines(alone(cluster, pair[0], "get", "299-300"))
 
 
-def test_runs_of_one_number_are_refused_until_one_is_chosen(configured, pluck):  # noqa: F811
+def test_runs_of_one_number_are_refused_until_one_is_chosen(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     pair, taken = folders(cluster), []

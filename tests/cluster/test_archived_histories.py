@@ -2,6 +2,7 @@
 
 import shutil
 
+from harness.archivers import await_freed, retried
 from harness.archives import archive, folders, volumes
 from harness.client import decision
 from harness.histories import (
@@ -17,7 +18,6 @@ from harness.histories import (
     save,
 )
 from harness.waiting import eventually
-from test_freed_log import await_freed, retried
 
 
 def test_a_run_that_was_given_up_is_never_read_or_moved_in_place_of_its_namesake(running):

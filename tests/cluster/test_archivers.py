@@ -7,7 +7,17 @@ import h5py
 import pytest
 
 from harness import blobs, processes
-from harness.archives import assert_hold, blobs_in, contents, faults, flip, folders, manifest, volumes
+from harness.archivers import (
+    ARCHIVE,
+    SHORT_VOLUMES,
+    assert_each_has_all,
+    frozen_worker,
+    restart_archiver,
+    wait_for_alarm,
+    wait_until_archived,
+    wait_until_fit,
+)
+from harness.archives import assert_hold, contents, flip, folders, manifest, volumes
 from harness.disks import ImageDisk, keep_mounts_private
 from harness.heavy import HEAVY, QUOTA, play, use_up_quota
 from harness.histories import SMALL, save
@@ -15,66 +25,11 @@ from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 from harness.web import Site
 
-ARCHIVE = {"archive.dirs": ["a", "b"], "archive.same_filesystem": True}
-SHORT_VOLUMES = {**ARCHIVE, "archive.volume_s": 1}
-
-
-@pytest.fixture
-def archiving(configured):
-    """Makes a cluster with a run open, and gives it and its two folders."""
-
-    def make(settings=ARCHIVE, restart=False, **options):
-        cluster = configured(settings=settings, **(options or SMALL))
-        pair = folders(cluster)
-        cluster.up(restart)
-        cluster.start_run()
-        wait_until_fit(cluster)
-        return cluster, pair
-
-    return make
-
-
-def wait_until_fit(cluster):
-    site = Site(cluster)
-    names = [f'pluck_archiver_fit{{node="{name}"}}' for name in cluster.names("archiver")]
-    cluster.wait_until_healthy()
-    eventually(lambda: all(map(site.metrics().get, names)), "the archivers to be at work")
-    eventually((cluster.root / "b" / "pluck-archive.json").exists, "the marks")
-
-
-def wait_until_archived(cluster, run=1):
-    eventually(lambda: cluster.objects("runs")[run - 1]["samples"] == "archived", f"run {run} to be archived")
-    eventually(lambda: not blobs.packs(cluster, run), "its packs to go")
-
-
-def wait_for_alarm(cluster, words):
-    eventually(lambda: any(words in alarm for alarm in cluster.status()["alarms"]), f"the alarm {words!r}")
-
-
-def assert_each_has_all(cluster, pair, run=1):
-    """Also that no attempt has left anything."""
-    saved = cluster.objects("runs")[run - 1]["saved"]
-    for folder in pair:
-        eventually(lambda: not list(folder.rglob("*.partial")), "what attempts have left to go")
-        assert blobs_in(folder, run)
-        (verdict,) = cluster.objects("verify", "--archive", folder, "--run", run)
-        assert verdict["records_checked"] == saved > 0
-
 
 def finish(cluster, pair):
     cluster.stop_run()
     wait_until_archived(cluster)
     assert_each_has_all(cluster, pair)
-
-
-def restart_archiver(cluster, name="archiver-0", **switches):
-    cluster.kill(name)
-    cluster.start(name, env=faults(**switches))
-    wait_until_fit(cluster)
-
-
-def frozen_worker(cluster):
-    return eventually(lambda: list(filter(processes.is_paused, cluster.processes())), "a worker to stop")[0]
 
 
 @pytest.mark.smoke

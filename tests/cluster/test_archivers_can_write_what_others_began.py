@@ -3,12 +3,12 @@
 import os
 
 from harness import archives
+from harness.archivers import SHORT_VOLUMES
 from harness.histories import SMALL, SMALL_DETECTOR, Machines
 from harness.layout import THREE_SERVERS
+from harness.service import give, save
 from harness.users import NOBODY, as_user, run_as_nobody
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import SHORT_VOLUMES
-from test_roots_files import give, save
 
 
 def wait_for_archived(cluster, count, seconds=PATIENCE_S):

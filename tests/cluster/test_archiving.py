@@ -26,13 +26,13 @@ from harness.archives import (
 )
 from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
-from harness.heavy import HEAVY, play
-from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
-from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.freeing import wait_until_freed
+from harness.heavy import HEAVY, play
+from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
+from harness.holes import cold_start_without
 from harness.known_bugs import known_bug, open_bug
+from harness.stored_cluster import LAYOUT, VERSIONS, answers, install
 from harness.waiting import PATIENCE_S, eventually
-from test_holes import cold_start_without
 
 SMALL_FILES = ("--file-size", "1MB")
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.archivers import ARCHIVE, SHORT_VOLUMES, wait_until_archived
 from harness.archives import (
     ENTRY,
     archive,
@@ -17,7 +18,6 @@ from harness.cluster import json_lines
 from harness.exports import comparable, exported
 from harness.histories import SMALL, save
 from harness.waiting import eventually
-from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 
 # So much of a file's list of blobs is read together.
 ENTRIES_AT_ONCE = 128
@@ -37,7 +37,7 @@ def archive_by_themselves(cluster, folder, records):
     eventually(lambda: not cluster.status()["archive"]["waiting_volumes"], "all that is cut to be archived")
 
 
-def test_readers_give_all_the_rest_and_name_the_file(archiving):  # noqa: F811
+def test_readers_give_all_the_rest_and_name_the_file(archiving):
     cluster, (a, _) = archiving()
     for part in (1, 2):
         save(cluster, f"part{part}-", 2)
@@ -96,7 +96,7 @@ def test_a_bad_block_in_the_list_of_pages_hides_only_its_own(running):
 
 
 @pytest.mark.parametrize("damaged", ["last page", "manifest"])
-def test_one_damaged_byte_does_not_part_a_run_that_spans_a_restart(archiving, damaged):  # noqa: F811
+def test_one_damaged_byte_does_not_part_a_run_that_spans_a_restart(archiving, damaged):
     cluster, (a, _) = archiving()
     save(cluster, "before", 2)
     archive_by_themselves(cluster, a, 2)

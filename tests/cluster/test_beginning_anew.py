@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.client import decision
+from harness.copies import destroy, fill
 from harness.disks import SmallDisk
 from harness.histories import (
     BOOKMARKS,
@@ -31,7 +32,6 @@ from harness.histories import (
 )
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
-from test_retire import destroy, fill
 
 FIVE_SERVERS = {**THREE_SERVERS, "d": ["storage-3"], "e": ["storage-4"]}
 

@@ -5,11 +5,11 @@ PLUCK_FULL_SIZE=1 gives each module ten links, as the real detector has. That ne
 
 import os
 import time
-from pathlib import Path
 
 from checker.detector import MS, SECOND, US, Detector
 from checker.records import check_record
 from harness.client import decision, window
+from harness.usage import processor_seconds
 from harness.waiting import now
 
 LINKS = 10 if os.environ.get("PLUCK_FULL_SIZE") else 1
@@ -88,11 +88,6 @@ def test_a_hot_region_of_long_windows_costs_no_takeover_and_spares_bystanders(ru
     assert {outcome.result for outcome in others} == {"saved"}
     assert max(outcome.wait for outcome in others) <= cluster.allow(2) * SECOND
     assert_all_complete(cluster, outcomes + others)
-
-
-def processor_seconds(pid):
-    user, system = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
-    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def test_watching_a_backlog_costs_the_leader_no_more_than_watching_none(running):

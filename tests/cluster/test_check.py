@@ -6,10 +6,10 @@ import socket
 import time
 
 from checker.detector import Detector
+from harness.clocks import skewed
 from harness.cluster import json_lines
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
-from test_clocks import skewed
 
 
 def faults(cluster, *options, **more):

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.client import decision
-from test_mounts import findings, with_storage_dirs
+from harness.mounts import findings, with_storage_dirs
 
 
 @pytest.mark.parametrize("victim", ["storage-1", "storage-0"])

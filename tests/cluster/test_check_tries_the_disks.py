@@ -3,7 +3,7 @@
 import pytest
 
 from harness.disks import FailingDisk
-from test_identity import SMALL
+from harness.histories import SMALL
 
 
 @pytest.mark.parametrize("fault", ["sync-fails", "direct-writes-fail"])

@@ -5,8 +5,8 @@ import subprocess
 
 from checker.detector import MS
 from harness.client import decision
+from harness.library import run_script
 from harness.waiting import PATIENCE_S, now
-from test_python import pluck, run_script  # noqa: F401
 
 # Each program is a process that has made no call yet. Its thread's first one meets forks at varying moments.
 FORKS_BESIDE_A_FIRST_CALL = """
@@ -54,7 +54,7 @@ def test_submit_goes_on_when_the_reader_of_its_events_exits(cluster):
     assert len(cluster.objects("list", "--run", 1)) == 20
 
 
-def test_equal_time_bounds_find_the_windows_round_that_time(cluster, pluck):  # noqa: F811
+def test_equal_time_bounds_find_the_windows_round_that_time(cluster, pluck):
     line = decision("only")
     assert cluster.results(line) == ["saved"]
     for t, count in ((line["t"], 1), (line["t"] - line["before"], 0), (line["t"] + line["after"], 0)):
@@ -68,7 +68,7 @@ def test_get_with_a_filter_fails_only_for_a_number_without_a_record(cluster):
     assert "has no record 3" in cluster.pluck("get", "--run", 1, "1-3", "--type", "beam", expect=1).stderr
 
 
-def test_a_query_with_generators_can_be_used_twice(cluster, pluck):  # noqa: F811
+def test_a_query_with_generators_can_be_used_twice(cluster, pluck):
     assert cluster.results(decision("a"), decision("b")) == ["saved"] * 2
     daq, query = pluck.Cluster(cluster.config), pluck.Query(triggers=iter([1, 2]), modules=iter([0]))
     assert [len(list(daq.records(1, query))) for _ in range(2)] == [2, 2]

@@ -11,9 +11,9 @@ from harness.client import decision
 from harness.cluster import BINARY
 from harness.histories import SMALL
 from harness.known_bugs import known_bug, open_bug
+from harness.library import PACKAGE_PATH
 from harness.processes import is_server
 from harness.waiting import PATIENCE_S, eventually, within
-from test_python import PACKAGE_PATH
 
 
 def test_a_python_pulse_ends_with_its_program(running):

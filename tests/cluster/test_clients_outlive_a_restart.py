@@ -6,14 +6,12 @@ import pytest
 
 from checker.detector import MS
 from harness.client import decision
+from harness.library import assert_exact
 from harness.waiting import PATIENCE_S, now
-from test_python import assert_exact, pluck  # noqa: F401
 
 
 @pytest.mark.parametrize("builders, storage", [(1, 7), (4, 3)])
-def test_a_sender_and_a_reader_outlive_other_numbers_of_nodes(
-    running, pluck, builders, storage  # noqa: F811
-):
+def test_a_sender_and_a_reader_outlive_other_numbers_of_nodes(running, pluck, builders, storage):
     cluster = running(builders=2, storage=3)
     daq, sender = pluck.Cluster(cluster.config), cluster.client()
     with ThreadPoolExecutor() as pool:

@@ -4,24 +4,11 @@ import time
 
 import pytest
 
-from checker.detector import MS, SECOND, Detector
-from checker.records import gaps
+from checker.detector import SECOND, Detector
 from harness.client import decision
-from harness.waiting import eventually, now
-from test_clocks import start_with_skews
-from test_real_links import DETECTOR
-from test_wrong_clocks import HOUR, hardware, start_on_one_clock  # noqa: F401
-
-
-def first_complete(cluster, lag=0, may_lack=0):
-    """Sends fresh decisions on all modules until one lacks no more than that, and returns its record."""
-
-    def attempt():
-        (outcome,) = cluster.submit(decision(f"at {now()}", now() - lag - 20 * MS, send=0, modules="all"))
-        record = outcome.last["event"] == "saved" and cluster.record(outcome)
-        return record and sum(gap.count for gap in gaps(record)) <= may_lack and record
-
-    return eventually(attempt, "a complete record", 20)
+from harness.clocks import HOUR, first_complete, start_on_one_clock, start_with_skews
+from harness.real_links import DETECTOR
+from harness.waiting import now
 
 
 def test_links_that_follow_their_host_back_need_not_wait_for_the_used_times_to_pass(configured):
@@ -37,7 +24,7 @@ def test_links_that_follow_their_host_back_need_not_wait_for_the_used_times_to_p
     cluster.stop_run()
 
 
-def test_a_link_process_may_restart_while_its_hosts_clock_is_back(configured, hardware):  # noqa: F811
+def test_a_link_process_may_restart_while_its_hosts_clock_is_back(configured, hardware):
     cluster = configured(detector=DETECTOR, settings={"links.source": "udp"})
     clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
     hardware(cluster)

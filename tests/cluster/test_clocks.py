@@ -1,31 +1,11 @@
 """Nodes whose clocks are seconds apart. Only the time of day is shifted, as on a badly set host."""
 
-import glob
 import time
 
 import pytest
 
 from checker.detector import SECOND
-from harness.disks import compiled, preloading
-
-
-def skewed(seconds):
-    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    if not libraries:
-        pytest.skip("shifting a clock needs libfaketime")
-    return {
-        **preloading(compiled("true_timers"), libraries[0]),
-        "FAKETIME": f"{seconds:+}",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-    }
-
-
-def start_with_skews(cluster, skews):
-    for name in cluster.nodes():
-        cluster.start(name, env=skewed(skews[name]) if name in skews else None)
-    cluster.wait_until_healthy()
-    cluster.start_run()
+from harness.clocks import skewed, start_with_skews
 
 
 @pytest.mark.parametrize("sign", [1, -1])

@@ -5,11 +5,10 @@ import shutil
 
 import pytest
 
-from checker.detector import MS
-from harness.client import decision
 from harness.cluster import json_lines
+from harness.edits import assert_all_modules_are_saved, min_charge_is_nine
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now
+from harness.waiting import eventually
 
 OWN_FOLDERS = {host: f"disk-{host}" for host in "abc"}
 
@@ -26,11 +25,6 @@ def ports(cluster, *options):
 
 def hosts(cluster):
     return {name: node["host"] for name, node in cluster.nodes().items()}
-
-
-def assert_all_modules_are_saved(cluster, key):
-    (outcome,) = cluster.submit(decision(key, now() + 300 * MS, modules="all"))
-    assert cluster.record(outcome)["complete"]
 
 
 def count_and_rotate_hosts(cluster):
@@ -178,13 +172,6 @@ def test_a_host_that_restarts_on_an_edited_file_rejoins_with_what_is_in_force(co
     )
     assert "detector.buffer_s" in cluster.pluck("up", "--detach", *own).stderr
     cluster.wait_until_healthy()
-
-
-def min_charge_is_nine(cluster):
-    """Whether the open run ignores a hit of less charge."""
-    hits = [{"link": 0, "t": now(), "charge": 5}, {"link": 2, "t": now(), "charge": 50}]
-    (outcome,) = cluster.submit(decision(f"at {now()}", activity={"hits": hits}))
-    return {(0, 1): False, (1,): True}[tuple(cluster.record(outcome)["modules"])]
 
 
 def restart_trigger_nodes(cluster):

@@ -9,10 +9,9 @@ import pytest
 from checker.detector import SECOND
 from harness import processes
 from harness.client import decision
+from harness.histories import SMALL, save
 from harness.ports import port_block
 from harness.waiting import now, sleep_until
-from test_identity import SMALL, save
-from test_python import pluck  # noqa: F401
 
 COMMANDS = [
     ("run", "stop"),
@@ -49,7 +48,7 @@ def assert_untouched(cluster, pids):
     cluster.check()
 
 
-def test_a_copy_is_refused_until_it_is_a_cluster_of_its_own(running, cleanup, pluck):  # noqa: F811
+def test_a_copy_is_refused_until_it_is_a_cluster_of_its_own(running, cleanup, pluck):
     cluster = running(**SMALL)
     save(cluster, "before", 3)
     pids, file = cluster.pids(*cluster.nodes()), copy_folder(cluster)

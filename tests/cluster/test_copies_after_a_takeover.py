@@ -4,36 +4,16 @@ import time
 
 import pytest
 
-from checker.detector import MS, SECOND
-from harness.blobs import packs
+from checker.detector import MS
 from harness.client import decision
-from harness.waiting import eventually, now
-from test_copies_when_saved import LONG_BUFFER, assert_two_copies, lose
-
-
-def holders_of_first_pack(cluster):
-    stored = eventually(lambda: [p for p in packs(cluster, 1) if len(p.holders()) >= 2], "the pack")
-    return sorted(stored[0].holders())
-
-
-def commit_a_record_whose_copies_are_out_of_reach(cluster):
-    """Returns its client, which has not heard `saved`, and the nodes with its pack, which are dead."""
-    pids = {name: node["pid"] for name, node in cluster.nodes().items()}
-    client = cluster.client([decision("k", now() + 2 * SECOND, send=0)], timeout=120)
-    client.wait_for("accepted")
-    # With no standby, the stall cannot end in a takeover.
-    standbys = sorted(set(cluster.names("trigger")) - {cluster.leader()})
-    start_standbys = cluster.kill(*standbys)
-    thaw = cluster.fail("pause", "etcd-0", "etcd-1", pids=[pids["etcd-0"], pids["etcd-1"]])
-    holders = holders_of_first_pack(cluster)
-    time.sleep(1)  # Until the record is in a page.
-    cluster.fail("kill", *holders, pids=[pids[name] for name in holders])
-    thaw()
-    eventually(lambda: cluster.pluck("list", "--run", 1, "--json", expect=None).stdout, "the commit")
-    time.sleep(1.5)  # Until it is not in the last page.
-    start_standbys()
-    assert not client.heard("saved")
-    return client, holders
+from harness.copies import (
+    LONG_BUFFER,
+    assert_two_copies,
+    commit_a_record_whose_copies_are_out_of_reach,
+    holders_of_first_pack,
+    lose,
+)
+from harness.waiting import now
 
 
 @pytest.mark.parametrize("copies", ["one comes back", "both are lost"])

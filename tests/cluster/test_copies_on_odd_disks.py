@@ -4,12 +4,12 @@ import time
 
 from harness.blobs import packs, page_with, wait_for_third_copies
 from harness.client import decision
+from harness.copies import metric, save
 from harness.disks import FailingDisk, SmallDisk, segment_files
 from harness.layout import HOST_FOR_EACH_NODE
+from harness.room import on_small_disks
 from harness.waiting import eventually
 from harness.web import Site
-from test_counting_copies import metric, save
-from test_failing_disks import on_small_disks
 
 
 def test_a_damaged_page_is_repaired_on_full_disks(configured, cleanup):

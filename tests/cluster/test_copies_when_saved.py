@@ -8,23 +8,8 @@ from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
 from harness.blobs import packs
 from harness.client import decision, window
+from harness.copies import LONG_BUFFER, assert_two_copies, lose, save
 from harness.waiting import eventually, now, sleep_until
-from test_counting_copies import save
-
-LONG_BUFFER = Detector(buffer_s=20)
-
-
-def lose(cluster, *names, pids=None):
-    cluster.fail("kill", *names, pids=pids)
-    cluster.wipe(*names)
-
-
-def assert_two_copies(cluster, *keys):
-    """Repair waits 30 s for a silent node, so these are the copies that the trigger was saved on."""
-    for key in keys:
-        (explained,) = cluster.objects("explain", "--key", key, expect=None)
-        samples = [blob for blob in explained["blobs"] if blob["holds"] == "samples"]
-        assert samples and all(len(blob["copies"]) >= 2 for blob in samples), samples
 
 
 def test_a_first_copy_that_goes_while_the_second_is_awaited_is_made_again(running):

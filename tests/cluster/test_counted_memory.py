@@ -4,22 +4,17 @@ import dataclasses
 import os
 import re
 import tomllib
-from pathlib import Path
 
 import pytest
 
 from checker.detector import Detector
 from harness.client import decision
+from harness.usage import MANY_MODULES, memory
 from harness.waiting import now
-from test_long_steps import MANY_MODULES
 
 pytestmark = pytest.mark.heavy
 
 MB = 10**6
-
-
-def memory(pid, field):
-    return 1024 * int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def test_waiting_decisions_take_little_memory_at_the_leader(running):

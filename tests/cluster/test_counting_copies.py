@@ -6,11 +6,11 @@ import pytest
 
 from checker.detector import MS, Detector
 from harness.blobs import packs, stored_blobs
-from harness.client import decision
-from harness.waiting import eventually, now
+from harness.copies import metric, save
+from harness.mounts import findings
+from harness.room import on_a_failing_disk
+from harness.waiting import eventually
 from harness.web import Site
-from test_failing_disks import on_a_failing_disk
-from test_mounts import findings
 
 OTHER_NODES = [f"{role}-{n}" for role in ("trigger", "etcd") for n in range(3)]
 OTHER_NODES += ["builder-0", "readout-0", "monitor-0"]
@@ -18,13 +18,6 @@ OTHER_NODES += ["builder-0", "readout-0", "monitor-0"]
 
 def hosts_with_storage(**numbers):
     return {"rest": OTHER_NODES, **{host: [f"storage-{n}" for n in ns] for host, ns in numbers.items()}}
-
-
-def save(cluster, prefix, count=40, **options):
-    """One after another, so that they get packs of their own."""
-    moments = [now() + 200 * MS + n * 20 * MS for n in range(count)]
-    lines = [decision(f"{prefix}-{n}", t, send=t + 20 * MS, **options) for n, t in enumerate(moments)]
-    assert set(cluster.results(*lines)) == {"saved"}
 
 
 def on_one_host(cluster):
@@ -113,10 +106,6 @@ def test_a_disk_that_takes_writes_and_reads_nothing_holds_no_copy(running):
         eventually(lambda: cluster.status()["single_copy_blobs"] == 0, "every blob to have two copies")
         assert len(without("storage-0", cluster)) == 0
     cluster.check()
-
-
-def metric(site, node, name):
-    return next((value for key, value in site.metrics().items() if name in key and node in key), None)
 
 
 def test_damage_that_a_node_has_found_is_still_known_after_a_restart(running):

@@ -8,13 +8,8 @@ from checker.detector import SECOND
 from harness.client import decision
 from harness.descriptors import NOFILE
 from harness.histories import SMALL, save
+from harness.usage import OPEN_FILES, assert_all_answer, under, with_few_descriptors
 from harness.waiting import PATIENCE_S, now
-from test_nodes_work_under_the_limits_that_they_accept import (
-    OPEN_FILES,
-    assert_all_answer,
-    under,
-    with_few_descriptors,
-)
 
 
 def test_status_answers_beside_more_clients_than_the_leader_has_descriptors(running):

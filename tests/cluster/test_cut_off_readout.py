@@ -5,8 +5,8 @@ import time
 from checker.detector import Detector
 from checker.records import gaps
 from harness.client import decision
+from harness.clocks import alarm, save
 from harness.waiting import eventually
-from test_wrong_clocks import alarm, save
 
 HOSTS = {
     "control": [f"{role}-{n}" for role in ("trigger", "etcd", "storage") for n in range(3)] + ["monitor-0"],

@@ -8,13 +8,12 @@ import pytest
 from checker.detector import Detector
 from checker.records import gaps
 from harness import blobs
+from harness.archivers import ARCHIVE, wait_for_alarm, wait_until_archived, with_storage_down
 from harness.archives import archive, folders, manifest
+from harness.dumps import PATIENT
 from harness.histories import SMALL
+from harness.holes import cold_start_without
 from harness.waiting import eventually
-from test_archivers import ARCHIVE, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
-from test_holes import cold_start_without
-from test_only_verified_data_is_freed import with_storage_down
-from test_using_dumps import PATIENT
 
 
 def saved_dump(cluster):
@@ -30,7 +29,7 @@ def saved_dump(cluster):
 
 
 @pytest.mark.parametrize("is_cut", [True, False], ids=["in volumes", "as a whole run"])
-def test_a_lost_head_costs_no_sample_even_when_the_loss_is_accepted(running, archiving, is_cut):  # noqa: F811
+def test_a_lost_head_costs_no_sample_even_when_the_loss_is_accepted(running, archiving, is_cut):
     cluster = archiving(**PATIENT)[0] if is_cut else running(**PATIENT)
     pair = folders(cluster)
     away = pair[1].rename(cluster.root / "away")
@@ -87,9 +86,7 @@ def test_a_lost_head_and_twin_cost_no_earlier_samples(running):
 
 
 @pytest.mark.parametrize("is_accepted", [False, True], ids=["by the archivers", "after an accepted loss"])
-def test_a_pack_that_returns_is_archived_though_its_dump_was_saved_in_the_next_run(
-    archiving, is_accepted  # noqa: F811
-):
+def test_a_pack_that_returns_is_archived_though_its_dump_was_saved_in_the_next_run(archiving, is_accepted):
     cluster, pair = archiving(**{**SMALL, "detector": Detector(modules=2, sample_period_ns=100_000)})
     away = pair[1].rename(cluster.root / "away")
     cluster.pluck("dump", "--before", 0, "--after", 3, "--no-wait")

@@ -3,9 +3,9 @@
 import time
 
 from checker.detector import SECOND
+from harness.livetime import dead_on_module_0
+from harness.real_links import delete_rings
 from harness.waiting import now
-from test_link_faults import delete_rings
-from test_livetime_accuracy import dead_on_module_0
 
 
 def excess_of_dead_time(running, link_wait_s, restarts_readout=False):

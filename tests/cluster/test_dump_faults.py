@@ -5,19 +5,10 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, keep_mounts_private
+from harness.dumps import accepted, dump
 from harness.histories import SMALL, SMALL_DETECTOR, assert_in_doubt, salvage, start_hosts
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now, sleep_until
-
-
-def dump(key, after_s):
-    return decision(key, before=100 * MS, after=after_s * SECOND, modules="all", dump=True)
-
-
-def accepted(cluster, line):
-    client = cluster.client([line])
-    client.wait_for("accepted", every=0.01)
-    return client
 
 
 def test_a_dump_outlasts_a_takeover_a_restart_and_a_stall_of_all_trigger_nodes(running):

@@ -6,9 +6,9 @@ from checker.detector import SECOND, Detector
 from harness import blobs
 from harness.client import decision, window
 from harness.disks import SmallDisk
+from harness.dumps import accepted, dump
 from harness.histories import SMALL
 from harness.waiting import eventually, now, sleep_until, within
-from test_dump_faults import accepted, dump
 
 
 def test_a_later_trigger_leaves_a_dump_its_hold(running):

@@ -4,16 +4,8 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
+from harness.reasons import causes, explain
 from harness.waiting import eventually, now
-
-
-def explain(cluster, key):
-    (explanation,) = cluster.objects("explain", "--key", key)
-    return explanation
-
-
-def causes(findings):
-    return {finding["cause"] for finding in findings}
 
 
 def test_a_trigger_has_its_selection_timings_and_copies(cluster):

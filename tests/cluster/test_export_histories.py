@@ -6,7 +6,7 @@ from harness import blobs
 from harness.exports import comparable, exported, manifest
 from harness.folders import back_up, contents
 from harness.histories import SMALL, STORAGE, back_up_all, restore_on_new_hosts, save
-from test_holes import release
+from harness.holes import release
 
 FIRST_FILE = "run000001_000000.hdf5"
 

@@ -7,8 +7,8 @@ import h5py
 
 from harness import blobs
 from harness.exports import listed_files, manifest
-from test_holes import cold_start_without
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
+from harness.holes import cold_start_without
 
 
 def test_the_files_have_the_pause_once_its_page_is_back(running):

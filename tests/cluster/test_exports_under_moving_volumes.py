@@ -7,11 +7,10 @@ import subprocess
 import h5py
 
 from harness import exports
+from harness.archivers import SHORT_VOLUMES, await_freed, wait_until_archived
 from harness.archives import faults, finished_volumes, manifest
 from harness.client import decision
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_freed_log import await_freed
 
 
 def held_after_counting(cluster, name, *options):
@@ -31,7 +30,7 @@ def triggers_in(volume):
         return index["records/trigger"][:].tolist()
 
 
-def test_an_export_names_a_volume_that_leaves_and_takes_one_that_returns(archiving):  # noqa: F811
+def test_an_export_names_a_volume_that_leaves_and_takes_one_that_returns(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     away = pair[1].rename(cluster.root / "away")
 

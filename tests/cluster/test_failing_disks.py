@@ -6,17 +6,10 @@ import pytest
 
 from checker.detector import SECOND
 from harness.client import decision
-from harness.disks import FailingDisk, SmallDisk, stored_bytes
+from harness.disks import stored_bytes
 from harness.heavy import HEAVY, QUOTA, use_up_quota
+from harness.room import on_a_failing_disk, on_small_disks
 from harness.waiting import eventually, now
-
-
-def on_small_disks(configured, cleanup, *names):
-    cluster = configured()
-    disks = [cleanup.enter_context(SmallDisk(cluster.folder(name))) for name in names]
-    cluster.up()
-    cluster.start_run()
-    return cluster, disks
 
 
 def assert_takes_copies_again(cluster, name):
@@ -61,15 +54,6 @@ def test_a_run_that_fills_all_disks_ends_in_busy_and_can_be_stopped(running):
     cluster.start_run()
     assert cluster.results(decision("room again", now())) == ["saved"]
     cluster.check(refusals=["busy"])
-
-
-def on_a_failing_disk(running, **options):
-    cluster = running(**options)
-    disk = FailingDisk(cluster.root)
-    cluster.kill("storage-0")
-    cluster.start("storage-0", env=disk.env)
-    cluster.wait_until_healthy()
-    return cluster, disk
 
 
 @pytest.mark.parametrize("fault", ["read-only", "sync-fails", "sync-hangs"])

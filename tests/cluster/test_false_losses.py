@@ -11,11 +11,11 @@ from harness import blobs, descriptors
 from harness.client import decision
 from harness.disks import segment_files
 from harness.histories import TWO, back_up_all, put_all_in_place, salvage, start_in_doubt
+from harness.holes import take_run
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
 from harness.waiting import PATIENCE_S, eventually, now
 from harness.web import Site
-from test_holes import take_run
 
 RECORDS = 20
 

@@ -8,8 +8,8 @@ import pytest
 from checker.detector import SECOND
 from harness.client import window
 from harness.disks import stored_bytes
+from harness.fillers import RECORDS, RECORD_BYTES, all_are_saved
 from harness.waiting import eventually, now, sleep_until
-from test_greedy_filler import RECORD_BYTES, RECORDS, all_are_saved, start  # noqa: F401
 
 pytestmark = [pytest.mark.heavy, pytest.mark.skipif(os.geteuid() != 0, reason="mounting a disk needs root")]
 
@@ -22,9 +22,9 @@ def send(client, also=()):
     return end
 
 
-def test_if_they_come_while_etcd_stalls(start):  # noqa: F811
+def test_if_they_come_while_etcd_stalls(on_ext4):
     """The storage nodes answer throughout, and the disks are filled 0.6 s after the triggers have come."""
-    cluster, client, disks = start()
+    cluster, client, disks = on_ext4()
     thaw = cluster.pause(*cluster.names("etcd"))
     time.sleep(0.7)
     end = send(client)
@@ -37,9 +37,9 @@ def test_if_they_come_while_etcd_stalls(start):  # noqa: F811
     assert all_are_saved(client, cluster.allow(6))
 
 
-def test_through_one_takeover(start):  # noqa: F811
+def test_through_one_takeover(on_ext4):
     """The records wait for link 0, so that the leader dies after it has stored the rest."""
-    cluster, client, disks = start(faults=[{"kind": "stall", "link": 0, "start_s": 0.1, "length_s": 3600}])
+    cluster, client, disks = on_ext4(faults=[{"kind": "stall", "link": 0, "start_s": 0.1, "length_s": 3600}])
     send(client, also=[0])
     client.wait_for("accepted", 1 + RECORDS)
     for disk in disks:

@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.copies import fill
 from harness.disks import RemovableDisk, SmallDisk, keep_mounts_private
-from test_mounts import ONE_SERVER, await_alarm, findings
-from test_retire import fill
+from harness.mounts import ONE_SERVER, await_alarm, findings
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")

@@ -5,9 +5,9 @@ import shutil
 import pytest
 
 from harness import disks
+from harness.archivers import wait_until_archived
 from harness.histories import SMALL, save, take_run
 from harness.waiting import eventually
-from test_archivers import archiving, wait_until_archived  # noqa: F401
 
 
 @pytest.mark.parametrize("new_folder", ["empty", "stale"])
@@ -47,7 +47,7 @@ def test_a_changed_dir_is_refused_if_the_files_folder_cannot_be_written(configur
     assert str(old) in cluster.pluck("up", "--detach", "--no-restart", expect=2).stderr
 
 
-def test_the_archive_goes_on_after_its_folders_have_exchanged_their_paths(archiving):  # noqa: F811
+def test_the_archive_goes_on_after_its_folders_have_exchanged_their_paths(archiving):
     cluster, (a, b) = archiving()
     save(cluster, "first", 1)
     cluster.stop_run()

@@ -5,14 +5,13 @@ import threading
 
 import pytest
 
+from harness.archivers import await_freed
 from harness.archives import archive, folders
 from harness.histories import SMALL, back_up_all, begin_anew, restore, save
 from harness.known_bugs import known_bug, open_bug
-from test_freed_log import await_freed
-from test_python import pluck  # noqa: F401
 
 
-def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluck):  # noqa: F811
+def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     pair = folders(cluster)
@@ -35,9 +34,7 @@ def test_a_follower_of_a_folder_tells_of_a_run_that_has_left_it(configured, pluc
         assert (found.returncode != 0, "run 2" in found.stderr) == (run == 2, run == 2)
 
 
-def test_a_follower_passes_no_sound_run_for_an_outage_that_outlasts_its_patience(
-    configured, pluck  # noqa: F811
-):
+def test_a_follower_passes_no_sound_run_for_an_outage_that_outlasts_its_patience(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     for run in (1, 2):
@@ -75,7 +72,7 @@ def with_freed_runs(configured, count):
     return cluster, pair
 
 
-def test_a_follower_from_now_needs_nothing_of_a_run_on_tape(configured, pluck):  # noqa: F811
+def test_a_follower_from_now_needs_nothing_of_a_run_on_tape(configured, pluck):
     cluster, pair = with_freed_runs(configured, 1)
     for folder in pair:
         (folder / "run-000001").rename(cluster.root / f"tape-{folder.name}")
@@ -84,9 +81,7 @@ def test_a_follower_from_now_needs_nothing_of_a_run_on_tape(configured, pluck): 
     assert next(records).run == 2
 
 
-def test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning(
-    configured, pluck  # noqa: F811
-):
+def test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     take_run(cluster)
@@ -101,7 +96,7 @@ def test_a_follower_between_runs_outlives_a_restart_and_tells_of_a_new_beginning
         next(second)
 
 
-def test_a_follower_between_runs_outlives_a_salvage_and_a_restart(configured, pluck):  # noqa: F811
+def test_a_follower_between_runs_outlives_a_salvage_and_a_restart(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     take_run(cluster)
@@ -116,7 +111,7 @@ def test_a_follower_between_runs_outlives_a_salvage_and_a_restart(configured, pl
 
 
 @open_bug(1456, "a follower ends at an archived file that it cannot read")
-def test_a_follower_passes_a_run_whose_pages_give_errors(configured, pluck):  # noqa: F811
+def test_a_follower_passes_a_run_whose_pages_give_errors(configured, pluck):
     cluster, _ = with_freed_runs(configured, 3)
     for file in list(cluster.root.glob("[ab]/run-000002/*/pages-*")):
         file.unlink()
@@ -131,7 +126,7 @@ def test_a_follower_passes_a_run_whose_pages_give_errors(configured, pluck):  # 
 
 
 @open_bug(1458, "a follower takes a bare mount point for volumes on tape")
-def test_a_follower_passes_no_run_while_no_folder_is_mounted(configured, pluck):  # noqa: F811
+def test_a_follower_passes_no_run_while_no_folder_is_mounted(configured, pluck):
     cluster, pair = with_freed_runs(configured, 1)
     take_run(cluster)
     for folder in pair:

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 from harness import blobs
+from harness.archivers import SHORT_VOLUMES, answers, await_freed, retried, run_lines, wait_until_archived
 from harness.archives import archive, folders, manifest, volumes
 from harness.client import decision
 from harness.folders import back_up
@@ -21,34 +22,9 @@ from harness.histories import (
     take_run,
 )
 from harness.waiting import PATIENCE_S, eventually
-from harness.web import Site
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_python import pluck  # noqa: F401
 
 
-def await_freed(cluster, folder, run):
-    pages = manifest(volumes(folder, run)[-1])["pages"]
-    middle = (pages["begin"] + pages["end"]) // 2  # After a roll, the next run needs the last ones.
-    eventually(lambda: min(blobs.pages(cluster), default=0) > middle, f"the pages of run {run} to go")
-
-
-def answers(cluster, run):
-    commands = (["list"], ["get", "--from", 0], ["replay"], ["livetime"])
-    (explained,) = cluster.objects("explain", "--run", run, 2)
-    shown = Site(cluster).get("records", run=run), Site(cluster).get("picture", run=run, trigger=2)
-    return [cluster.objects(*command, "--run", run) for command in commands], explained["saved_at"], shown
-
-
-def run_lines(cluster):
-    return [{**run, "samples": None} for run in cluster.objects("runs")]
-
-
-def retried(cluster, line):
-    (outcome,) = cluster.submit(line)
-    return outcome.result, outcome.last["run"], outcome.last["trigger"]
-
-
-def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(running, pluck):  # noqa: F811
+def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(running, pluck):
     cluster = running(**SMALL)
     save(cluster, "released")
     cluster.stop_run()
@@ -148,7 +124,7 @@ def test_readers_go_on_when_their_pages_and_their_head_are_freed_and_a_node_is_d
     assert [record["trigger"] for record in (first, *rest)] == list(range(1, 301))
 
 
-def test_a_running_run_is_followed_read_and_retried_while_it_is_freed(archiving, pluck):  # noqa: F811
+def test_a_running_run_is_followed_read_and_retried_while_it_is_freed(archiving, pluck):
     cluster, pair = archiving(SHORT_VOLUMES)
     daq, lines = pluck.Cluster(cluster.config), [decision("0", modules="all")]
     cluster.submit(*lines)

@@ -6,18 +6,12 @@ import subprocess
 import pytest
 
 from harness import blobs
+from harness.archivers import ARCHIVE, SHORT_VOLUMES, assert_each_has_all, wait_until_archived
 from harness.archives import folders
 from harness.disks import SmallDisk
 from harness.histories import SMALL, SMALL_DETECTOR, save
 from harness.waiting import eventually
 from harness.web import Site
-from test_archivers import (  # noqa: F401
-    ARCHIVE,
-    SHORT_VOLUMES,
-    archiving,
-    assert_each_has_all,
-    wait_until_archived,
-)
 
 TWO_NODES_EACH = {
     **{
@@ -36,7 +30,7 @@ TWO_NODES_EACH = {
     ],
     ids=["node", "host"],
 )
-def test_the_other_nodes_are_freed(archiving, layout, dead):  # noqa: F811
+def test_the_other_nodes_are_freed(archiving, layout, dead):
     cluster, pair = archiving(SHORT_VOLUMES, **layout)
     save(cluster, "before", 4)
     restart = cluster.kill(*dead)

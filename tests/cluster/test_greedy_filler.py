@@ -5,43 +5,15 @@ import itertools
 import os
 import threading
 import time
-import tomllib
 
 import pytest
 
-from checker.detector import SECOND, Detector
-from harness.client import decision, window
-from harness.disks import ImageDisk, keep_mounts_private
+from checker.detector import SECOND
+from harness.client import window
+from harness.fillers import MEGABYTES, RECORDS, ROOTS_RESERVE, all_are_saved, fill_under_accepted_triggers
 from harness.waiting import now, sleep_until
-from test_reserved_blocks import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
 
 pytestmark = [pytest.mark.heavy, pytest.mark.skipif(os.geteuid() != 0, reason="mounting a disk needs root")]
-
-DETECTOR = Detector(modules=25, links_per_module=1, channels=16, buffer_s=6)
-RECORDS, RECORD_BYTES = 24, 8_000_000
-
-
-@pytest.fixture
-def start(configured, cleanup, tmp_path):
-    """Two storage nodes on ext4 disks of their own. The samples are random, so they do not compress."""
-
-    def make(**options):
-        keep_mounts_private()
-        (waveform := tmp_path / "waveform").write_bytes(os.urandom(96 * 2 * 65_536))
-        keys = tomllib.loads(configured().pluck("init", "--waveform", waveform, "-").stdout)["simulation"]
-        settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
-        settings |= {"detector.hold_s": 10, "detector.link_wait_s": 60}
-        cluster = configured(detector=DETECTOR, readouts=1, storage=2, settings=settings, **options)
-        folders = map(cluster.folder, cluster.names("storage"))
-        disks = [cleanup.enter_context(ImageDisk(folder, 1400)) for folder in folders]
-        cluster.up()
-        cluster.start_run()
-        client = cluster.client()
-        client.feed(decision("small", modules=[1]))
-        client.wait_for("saved")
-        return cluster, client, disks
-
-    return make
 
 
 def send(client, also=(), in_turn=False):
@@ -55,13 +27,6 @@ def send(client, also=(), in_turn=False):
     return end
 
 
-def all_are_saved(client, seconds=6):
-    deadline = now() + seconds * SECOND
-    while len(client.heard("saved", "refused")) <= RECORDS and now() < deadline:
-        time.sleep(0.1)
-    return len(client.heard("saved")) == len(client.heard("accepted"))
-
-
 def write_on(file, done):
     """As a copying program that tries again after a failed write."""
     with open(file, "ab", buffering=0) as output:
@@ -71,8 +36,8 @@ def write_on(file, done):
                     pass
 
 
-def test_beside_a_program_that_goes_on_writing(start, cleanup):
-    cluster, client, disks = start()
+def test_beside_a_program_that_goes_on_writing(on_ext4, cleanup):
+    cluster, client, disks = on_ext4()
     end = send(client, in_turn=True)
     for disk in disks:
         disk.fill()
@@ -84,8 +49,8 @@ def test_beside_a_program_that_goes_on_writing(start, cleanup):
     assert all_are_saved(client, cluster.allow(6))
 
 
-def test_across_restarts_of_a_node_that_has_begun_to_use_the_room(start):
-    cluster, client, disks = start()
+def test_across_restarts_of_a_node_that_has_begun_to_use_the_room(on_ext4):
+    cluster, client, disks = on_ext4()
     first = now() + 2 * SECOND
     ends = [first, first + 3 * SECOND, first + 6 * SECOND]
     for module, end in enumerate(ends, 1):
@@ -101,8 +66,8 @@ def test_across_restarts_of_a_node_that_has_begun_to_use_the_room(start):
     assert cluster.verifies(1)
 
 
-def test_many_starts_on_filled_disks_leave_the_log_its_room(start):
-    cluster, _, disks = start()
+def test_many_starts_on_filled_disks_leave_the_log_its_room(on_ext4):
+    cluster, _, disks = on_ext4()
     cluster.stop_run()
     time.sleep(1)  # Until no room is promised any more.
     for disk in disks:
@@ -121,8 +86,8 @@ def use_up_names(folder):
             os.link(other, other.with_name(str(number)))
 
 
-def test_a_folder_on_a_filled_disk_can_grow_by_a_name(start):
-    cluster, _, disks = start()
+def test_a_folder_on_a_filled_disk_can_grow_by_a_name(on_ext4):
+    cluster, _, disks = on_ext4()
     cluster.down()
     for name, disk in zip(cluster.names("storage"), disks):
         for spare in cluster.folder(name).glob("blobs/ballast-name-*"):  # An earlier release has none.

@@ -8,25 +8,11 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
 from harness.boards import FRAME, ring_writer, wait_for_samples
-from harness.client import decision, window
+from harness.client import decision
+from harness.clocks import start_on_one_clock
+from harness.holds import accepted, wait_for_signposts
+from harness.real_links import delete_rings
 from harness.waiting import eventually, now, sleep_until
-from test_link_faults import delete_rings
-from test_wrong_clocks import start_on_one_clock
-
-
-def accepted(cluster, begin, end):
-    client = cluster.client([window("stalled", begin, end, send=0)])
-    client.wait_for("accepted")
-    return client
-
-
-def wait_for_signposts(cluster, pids):
-    """Each of these processes has noticed that the rings have lost their name."""
-
-    def has_left_one(pid):
-        return any(list(folder.glob(f"rings/0/*.rings.{pid}-*")) for folder in cluster.shared_memory)
-
-    eventually(lambda: all(map(has_left_one, pids)), "signposts to the rings")
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """Every copy of a log page or of a pack is lost. That costs only what it held, and the loss is named."""
 
-import shutil
 import time
 
 import pytest
@@ -10,52 +9,9 @@ from harness import blobs
 from harness.client import decision
 from harness.cluster import json_lines
 from harness.exports import comparable, exported, manifest
+from harness.holes import cold_start_without, end_run, feed, partly, release, save, take_run
 from harness.waiting import eventually
 from harness.web import Site
-from test_python import pluck  # noqa: F401
-
-
-def feed(client, number, prefix="key"):
-    """Its window is frames away from those of all decisions that were saved before the call."""
-    time.sleep(0.005)
-    line = decision(f"{prefix}-{number:03}", modules=[number % 2])
-    client.feed(line)
-    return line
-
-
-def save(client, number, prefix="key"):
-    """No other trigger shares its pages or its pack. Its decision and its record may share a page."""
-    line = feed(client, number, prefix)
-    client.wait_for("saved", number, every=0.002)
-    return line
-
-
-def end_run(cluster, client):
-    client.finish()
-    cluster.stop_run()
-    cluster.wait_for_two_copies()
-    blobs.wait_for_third_copies(cluster)
-
-
-def take_run(cluster, count, prefix="key"):
-    """Returns the decisions, once the run has stopped."""
-    client = cluster.client()
-    lines = [save(client, number, prefix) for number in range(1, count + 1)]
-    end_run(cluster, client)
-    return lines
-
-
-def cold_start_without(cluster, *lost):
-    cluster.down()
-    for blob in lost:
-        blob.destroy()
-    cluster.up()
-
-
-def partly(cluster, *command):
-    """What a command gives when its answer is not whole, and what it says is lost."""
-    done = cluster.pluck(*command, "--json", expect=1)
-    return json_lines(done), done.stderr
 
 
 def results(cluster, *lines):
@@ -67,12 +23,7 @@ def loss_alarm(cluster):
     return "data_lost" in status["alarm_kinds"] and " ".join(status["alarms"])
 
 
-def release(cluster, *options, expect=0):
-    shutil.copytree(cluster.root / "a", cluster.root / "b", dirs_exist_ok=True)
-    return cluster.pluck("release", "--run", 1, "a", "b", "--same-filesystem", *options, expect=expect)
-
-
-def test_a_lost_page_costs_only_its_own_record(cluster, pluck):  # noqa: F811
+def test_a_lost_page_costs_only_its_own_record(cluster, pluck):
     take_run(cluster, 3, "earlier")
     cluster.start_run()
     lines = take_run(cluster, 6)
@@ -172,7 +123,7 @@ def test_a_run_whose_end_and_whose_head_are_lost_can_be_exported(cluster):
 
 
 @pytest.mark.parametrize("found_by", ["scrub", "export"])
-def test_a_lost_pack_costs_only_its_own_samples(cluster, pluck, found_by):  # noqa: F811
+def test_a_lost_pack_costs_only_its_own_samples(cluster, pluck, found_by):
     client, names = cluster.client(), {}
     for each in range(1, 6):
         save(client, each)

@@ -5,9 +5,8 @@ import time
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
 from harness.client import window
+from harness.clocks import start_with_skews, why_missing
 from harness.waiting import now
-from test_clocks import start_with_skews
-from test_wrong_clocks import why_missing
 
 
 def decide_late(configured, hold_s):

@@ -7,7 +7,7 @@ import pytest
 
 from checker.detector import Detector
 from harness import processes
-from test_separate_machines import machine
+from harness.edits import machine
 
 HOSTS = {
     "control": [f"{role}-{n}" for role in ("trigger", "etcd") for n in range(3)],

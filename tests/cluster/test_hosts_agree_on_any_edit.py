@@ -7,7 +7,7 @@ import pytest
 
 from checker.detector import Detector
 from harness import processes
-from test_separate_machines import machine
+from harness.edits import machine
 
 HOSTS = {
     "control": ["trigger-0", "trigger-1", "trigger-2"],

@@ -14,6 +14,7 @@ from harness import processes
 from harness.client import decision
 from harness.cluster import BINARY
 from harness.disks import SmallDisk
+from harness.edits import machine
 from harness.exports import comparable, exported, manifest
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import (
@@ -40,7 +41,6 @@ from harness.histories import (
 )
 from harness.layout import THREE_SERVERS
 from harness.waiting import PATIENCE_S, eventually
-from test_separate_machines import machine
 
 
 def assert_whole(cluster, run, records):

@@ -8,8 +8,8 @@ from harness import descriptors, processes
 from harness.client import decision
 from harness.histories import SMALL
 from harness.known_bugs import known_bug, open_bug
+from harness.usage import idle_connections
 from harness.waiting import within
-from test_strangers import idle_connections
 
 
 @open_bug(1321, "idle connections use up etcd's descriptors")

@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 
 from harness.exports import exported
+from harness.histories import SMALL
+from harness.service import save
 from harness.users import run_as_nobody
 from harness.waiting import PATIENCE_S, eventually
-from test_identity import SMALL
-from test_roots_files import save
 
 MB, GB = 10**6, 10**9
 

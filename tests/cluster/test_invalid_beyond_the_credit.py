@@ -7,8 +7,8 @@ import pytest
 
 from checker.detector import SECOND
 from harness.client import decision
+from harness.usage import MANY_MODULES
 from harness.waiting import now
-from test_long_steps import MANY_MODULES
 
 FAULTS = [{"modules": [9999]}, {"random": {"count": 9999}}, {"after": 3600 * SECOND}]
 

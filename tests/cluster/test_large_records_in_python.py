@@ -8,7 +8,7 @@ import pytest
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
-from test_python import PACKAGE_PATH
+from harness.library import PACKAGE_PATH
 
 WITH_LITTLE_MEMORY = 'mount --bind "$0" /proc/meminfo && exec "$@"'
 READER = """

@@ -9,8 +9,8 @@ from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
 from harness.boards import EXTERNAL, SLOW, UDP, Board, frame_at, packet, ring_writer, wait_for_samples
 from harness.client import window
+from harness.clocks import start_on_one_clock
 from harness.waiting import now, sleep_until
-from test_wrong_clocks import start_on_one_clock
 
 SHORT_BUFFER = dataclasses.replace(SLOW, buffer_s=1)
 

@@ -8,6 +8,7 @@ import pytest
 
 from harness import blobs
 from harness.client import decision
+from harness.copies import fill
 from harness.folders import back_up, put_in_place
 from harness.histories import (
     GOSSIP_S,
@@ -35,7 +36,6 @@ from harness.histories import (
 )
 from harness.layout import THREE_SERVERS
 from harness.waiting import PATIENCE_S, eventually
-from test_retire import fill
 
 
 def await_the_wait_for(cluster, name):

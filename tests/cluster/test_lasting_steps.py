@@ -22,9 +22,9 @@ from harness.boards import (
     with_link_0_off,
 )
 from harness.client import window
+from harness.clocks import HOUR, why_missing
 from harness.stories import ALWAYS, BEGIN, Stage, Story, during, frames, ms
 from harness.waiting import eventually, now
-from test_wrong_clocks import HOUR, why_missing
 
 LASTS_MS = 8000
 

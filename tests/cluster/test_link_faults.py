@@ -1,7 +1,6 @@
 """What befalls real links: other senders, wrong timestamps, full rates, small MTUs, and rings that vanish."""
 
 import dataclasses
-import errno
 import os
 import shutil
 import socket
@@ -33,6 +32,7 @@ from harness.boards import (
 from harness.client import window
 from harness.cluster import BINARY
 from harness.layout import THREE_SERVERS
+from harness.real_links import delete_rings
 from harness.waiting import eventually, now, sleep_until
 from harness.web import Site
 
@@ -235,16 +235,6 @@ def test_fragments_are_refused_until_the_host_is_tuned_and_then_cost_only_their_
 
 def is_complete(cluster, begin, end):
     return cluster.record(*cluster.submit(window(f"{begin}", begin, end)))["complete"]
-
-
-def delete_rings(cluster):
-    """Nodes that notice it make new files there at once, and those stay."""
-    roots = [folder / "rings" for folder in cluster.shared_memory]
-    for path in sorted([*roots, *(path for root in roots for path in root.rglob("*"))], reverse=True):
-        try:
-            path.rmdir() if path.is_dir() and not path.is_symlink() else path.unlink()
-        except OSError as error:
-            assert error.errno == errno.ENOTEMPTY
 
 
 def test_a_ring_writer_goes_on_after_down_and_up(running):

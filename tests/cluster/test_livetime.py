@@ -4,31 +4,8 @@ import time
 
 from checker.detector import MS, SECOND
 from harness.client import decision, window
+from harness.livetime import bracket, dead, livetime
 from harness.waiting import eventually, now
-
-
-def livetime(cluster, run=1):
-    """Also checks that every account adds up."""
-    (report,) = cluster.objects("livetime", "--run", run)
-    assert report["length"] == report["end"] - report["begin"] > 0
-    for kind in report["types"]:
-        assert [module["module"] for module in kind["modules"]] == list(range(cluster.detector.modules))
-        for account in [kind, *kind["modules"]]:
-            assert min(account["live"], *account["dead"].values()) >= 0
-            assert account["live"] + sum(account["dead"].values()) == report["length"]
-            assert 0 <= account["large_backlog"] <= account["live"]
-    return report
-
-
-def dead(cluster, cause, run=1):
-    return livetime(cluster, run)["types"][0]["dead"][cause]
-
-
-def bracket(action):
-    """The times between which it took effect."""
-    before = now()
-    action()
-    return before, now()
 
 
 def test_pauses_are_dead_time_and_the_run_ends_at_its_stop(cluster):

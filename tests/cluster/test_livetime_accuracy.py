@@ -10,19 +10,11 @@ from checker.detector import SECOND, Detector
 from checker.records import gaps
 from harness import processes
 from harness.client import window
+from harness.clocks import start_on_one_clock
 from harness.disks import bind, keep_mounts_private
+from harness.livetime import bracket, dead_on_module_0, livetime
+from harness.real_links import delete_rings
 from harness.waiting import now
-from test_link_faults import delete_rings
-from test_livetime import bracket, livetime
-from test_wrong_clocks import start_on_one_clock
-
-
-def dead_on_module_0(cluster):
-    """Stops the run. Returns that time, and the run's length."""
-    cluster.stop_run()
-    time.sleep(1.5)  # For the readout nodes' last reports.
-    report = livetime(cluster)
-    return report["length"] - report["types"][0]["modules"][0]["live"], report["length"]
 
 
 def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):

@@ -7,9 +7,8 @@ import pytest
 from checker.detector import MS, SECOND
 from harness.client import decision
 from harness.exports import manifest
+from harness.livetime import dead_by_module, livetime
 from harness.waiting import eventually, now
-from test_livetime import livetime
-from test_livetime_faults import dead_by_module
 
 
 @pytest.mark.parametrize("node", ["link-0", "readout-0"])

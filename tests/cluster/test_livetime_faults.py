@@ -7,10 +7,9 @@ import pytest
 
 from checker.detector import MS, SECOND
 from harness.client import decision
+from harness.clocks import SettableClock, skewed, start_with_skews
+from harness.livetime import bracket, dead, dead_by_module, livetime
 from harness.waiting import eventually, now
-from test_clocks import skewed, start_with_skews
-from test_livetime import bracket, dead, livetime
-from test_wrong_clocks import SettableClock
 
 
 def frozen_for(cluster, seconds, *names):
@@ -110,10 +109,6 @@ def test_a_run_keeps_its_length_and_its_pause_when_all_clocks_go_back(configured
     stopped = bracket(cluster.stop_run)
     assert stopped[0] - started[1] <= livetime(cluster)["length"] <= stopped[1] - started[0]
     assert resumed[0] - paused[1] <= dead(cluster, "paused") <= resumed[1] - paused[0]
-
-
-def dead_by_module(cluster, cause, run=1):
-    return [module["dead"].get(cause, 0) for module in livetime(cluster, run)["types"][0]["modules"]]
 
 
 @pytest.mark.parametrize("node, cause", [("link-0", "link"), ("readout-0", "readout")])

@@ -5,8 +5,8 @@ import time
 from checker.detector import MS, SECOND
 from harness.client import decision, window
 from harness.heavy import HEAVY, QUOTA
+from harness.livetime import livetime
 from harness.waiting import eventually, now
-from test_livetime import livetime
 
 
 def refuse_a_large_one(cluster):

@@ -7,13 +7,12 @@ import pytest
 from checker.detector import MS, SECOND, US, Detector
 from harness.client import decision, window
 from harness.disks import compiled, preloading
+from harness.usage import MANY_MODULES, processor_seconds
 from harness.waiting import eventually, now, sleep_until
-from test_busy_leader import processor_seconds
 
 pytestmark = pytest.mark.heavy
 
 WIDE_MODULES = Detector(modules=8, links_per_module=8192, channels=1, sample_period_ns=10 * MS, buffer_s=4)
-MANY_MODULES = Detector(modules=4096, links_per_module=1, channels=1, sample_period_ns=100 * US, buffer_s=4)
 HOLD = {"detector.hold_s": 4}
 
 

@@ -3,15 +3,13 @@
 from harness import blobs
 from harness.histories import save
 from harness.waiting import eventually
-from test_archivers import archiving  # noqa: F401
-from test_python import pluck  # noqa: F401
 
 # Their comments alone are more than the 256 KiB that the log keeps of archived runs.
 RUNS = 260
 FACTS = "run", "started_at", "stopped_at", "saved", "comment"
 
 
-def test_runs_lists_the_same_facts_all_along(archiving, pluck):  # noqa: F811
+def test_runs_lists_the_same_facts_all_along(archiving, pluck):
     cluster, _ = archiving()
     restart = cluster.kill(*cluster.names("archiver"))
     save(cluster, "first", 2)

@@ -3,45 +3,11 @@
 import time
 
 from harness.client import decision
-from harness.cluster import json_lines
-from harness.disks import RemovableDisk, SmallDisk, segment_files
-from harness.layout import THREE_SERVERS
+from harness.copies import assert_readable_without, fill
+from harness.disks import segment_files
+from harness.mounts import await_alarm, findings, lay_out_storage_dirs, with_storage_dirs
+from harness.room import on_a_failing_disk
 from harness.waiting import eventually
-from test_failing_disks import on_a_failing_disk
-from test_retire import assert_readable_without, fill
-
-ONE_SERVER = {"server": [name for names in THREE_SERVERS.values() for name in names]}
-
-
-def lay_out_storage_dirs(configured, cleanup, disk_of_node):
-    """Returns the cluster, and what is mounted on each of its storage_dirs."""
-    cluster = configured(hosts=ONE_SERVER)
-    for name in set(disk_of_node):
-        cleanup.enter_context(SmallDisk(cluster.root / f"disk-{name}"))
-    mounts = []
-    for node, name in enumerate(disk_of_node):
-        source = cluster.root / f"disk-{name}" / str(node)
-        source.mkdir()
-        mounts.append(cleanup.enter_context(RemovableDisk(cluster.root / f"mnt{node}", source)))
-    with open(cluster.config, "a") as config:
-        config.write('storage_dirs = ["mnt0", "mnt1", "mnt2"]\n')
-    return cluster, mounts
-
-
-def with_storage_dirs(configured, cleanup, disk_of_node):
-    cluster, mounts = lay_out_storage_dirs(configured, cleanup, disk_of_node)
-    cluster.up()
-    cluster.start_run()
-    return cluster, mounts
-
-
-def findings(cluster, topic, verdict):
-    found = json_lines(cluster.pluck("check", "--json", expect=None))
-    return [each["text"] for each in found if (each["check"], each["verdict"]) == (topic, verdict)]
-
-
-def await_alarm(cluster, name, words):
-    eventually(lambda: any(words in alarm for alarm in cluster.alarms_of(name)), f"{words!r} from {name}", 20)
 
 
 def test_nothing_starts_beneath_disks_that_are_not_mounted(configured, cleanup):

@@ -6,9 +6,9 @@ import pytest
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
+from harness.edits import SERVERS, Machines
 from harness.layout import THREE_SERVERS
 from harness.waiting import now
-from test_edits_on_many_hosts import SERVERS, Machines
 
 
 def servers_down_after_a_record(configured):

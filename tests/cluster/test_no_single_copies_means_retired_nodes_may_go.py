@@ -6,7 +6,7 @@ import pytest
 
 from checker.detector import Detector
 from harness import blobs
-from test_identity import save
+from harness.histories import save
 
 HOSTS = {
     **{host: [f"trigger-{n}", f"etcd-{n}"] for n, host in enumerate("abc")},

@@ -2,40 +2,19 @@
 
 import resource
 import socket
-import time
 
 import pytest
 
 from checker.detector import Detector
 from harness import archives
-from harness.descriptors import NOFILE
+from harness.archivers import ARCHIVE
 from harness.disks import stored_bytes
-from harness.histories import SMALL, STORAGE
+from harness.histories import STORAGE
+from harness.usage import OPEN_FILES, assert_all_answer, under, with_few_descriptors
 from harness.waiting import eventually
 from harness.web import Site
-from test_archivers import ARCHIVE
 
 MIB = 1 << 20
-OPEN_FILES = 64
-
-
-def under(kind, limit):
-    return {"preexec_fn": lambda: resource.setrlimit(kind, (limit, limit))}
-
-
-def with_few_descriptors(running, role):
-    cluster = running(**SMALL)
-    cluster.kill(*cluster.names(role))
-    for name in cluster.names(role):
-        cluster.spawn("node", name, **under(NOFILE, OPEN_FILES))
-    cluster.wait_until_healthy()
-    return cluster
-
-
-def assert_all_answer(cluster):
-    time.sleep(0.5)  # For the node to take the connections.
-    (status,) = cluster.objects("status", expect=None)
-    assert status["leader"] and not status["not_answering"], status["not_answering"]
 
 
 def test_the_monitor_answers_beside_idle_web_connections(running, cleanup):

@@ -8,25 +8,25 @@ import pytest
 
 from checker.detector import SECOND
 from harness import blobs, processes
+from harness.archivers import (
+    ARCHIVE,
+    SHORT_VOLUMES,
+    assert_each_has_all,
+    await_freed,
+    frozen_worker,
+    restart_archiver,
+    start_next_in_new_files,
+    wait_for_alarm,
+    wait_until_archived,
+    with_storage_down,
+)
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
 from harness.client import decision
+from harness.dumps import PATIENT
 from harness.freeing import wait_until_freed
 from harness.histories import GOSSIP_S, SMALL, release, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
-from test_a_run_that_stays_pins_nothing_else import start_next_in_new_files
-from test_archivers import (  # noqa: F401
-    ARCHIVE,
-    SHORT_VOLUMES,
-    archiving,
-    assert_each_has_all,
-    frozen_worker,
-    restart_archiver,
-    wait_for_alarm,
-    wait_until_archived,
-)
-from test_freed_log import await_freed
-from test_using_dumps import PATIENT
 
 
 def save_a_dump(cluster):
@@ -43,15 +43,7 @@ def assert_each_has_the_dump(cluster, pair, record):
         assert cluster.objects("get", "--archive", folder, "--run", 1, record["trigger"]) == [record]
 
 
-def with_storage_down(cluster, change, changed):
-    restart = cluster.kill(*cluster.names("storage"))
-    for blob in changed:
-        change(blob)
-    restart()
-    cluster.wait_until_healthy()
-
-
-def test_a_manifest_that_returns_during_the_job_costs_no_samples(archiving):  # noqa: F811
+def test_a_manifest_that_returns_during_the_job_costs_no_samples(archiving):
     cluster, pair = archiving(**PATIENT)
     once = cluster.root / "stop-once"
     once.touch()
@@ -108,7 +100,7 @@ def test_a_run_that_saved_a_dump_before_the_archive_was_on_is_archived_while_it_
     wait_until_archived(cluster)
 
 
-def test_a_lost_page_that_accepted_a_dump_holds_up_no_volume(archiving):  # noqa: F811
+def test_a_lost_page_that_accepted_a_dump_holds_up_no_volume(archiving):
     cluster, pair = archiving(**PATIENT)
     save(cluster, "early", 1)
     record, pages = save_a_dump(cluster)
@@ -122,7 +114,7 @@ def test_a_lost_page_that_accepted_a_dump_holds_up_no_volume(archiving):  # noqa
     assert_each_has_the_dump(cluster, pair, record)
 
 
-def test_a_release_frees_a_run_that_the_archive_could_not(archiving):  # noqa: F811
+def test_a_release_frees_a_run_that_the_archive_could_not(archiving):
     cluster, pair = archiving()
     save(cluster, "key", 3)
     blobs.wait_for_third_copies(cluster)
@@ -372,7 +364,7 @@ def test_a_run_is_archived_though_its_first_pages_were_given_up_with_the_run_bef
     assert {f"late{n}" for n in range(6)} <= {record["key"] for record in listed}
 
 
-def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):  # noqa: F811
+def test_the_command_writes_nothing_of_a_run_that_is_the_archivers(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     cluster.stop_run()
     wait_until_archived(cluster)

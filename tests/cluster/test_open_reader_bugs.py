@@ -3,11 +3,11 @@
 import resource
 import shutil
 
+from harness.archivers import ARCHIVE, SHORT_VOLUMES, wait_until_archived
 from harness.archives import archive, flip, folders, manifest, volumes
+from harness.dumps import PATIENT, hold_up_a_dump
 from harness.histories import SMALL, save, take_run
 from harness.waiting import eventually
-from test_archivers import ARCHIVE, SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_using_dumps import PATIENT, hold_up_a_dump
 
 
 def test_a_damaged_loose_volume_costs_no_other_run(running):
@@ -22,7 +22,7 @@ def test_a_damaged_loose_volume_costs_no_other_run(running):
     assert len(cluster.objects("list", "--archive", loose, "--run", 2)) == 12
 
 
-def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa: F811
+def test_each_volume_has_the_configuration_of_its_runs_start(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     cluster.reconfigure(settings={**SHORT_VOLUMES, "selection.min_charge": 40})
     cluster.pluck("apply")
@@ -37,7 +37,7 @@ def test_each_volume_has_the_configuration_of_its_runs_start(archiving):  # noqa
     assert "min_charge" not in last["configuration"]
 
 
-def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiving):  # noqa: F811
+def test_a_dump_that_is_saved_after_a_roll_has_its_own_runs_configuration(archiving):
     cluster, pair = archiving(**PATIENT)
     cluster.reconfigure(settings={**ARCHIVE, "selection.min_charge": 40})
     cluster.pluck("apply")

@@ -16,9 +16,9 @@ from checker.records import gaps
 from harness.boards import EXTERNAL, FRAME, SLOW, ring_writer, wait_for_samples
 from harness.client import decision, window
 from harness.cluster import BINARY
+from harness.holds import accepted
+from harness.passes import save
 from harness.waiting import eventually, now, sleep_until
-from test_held_samples import accepted
-from test_two_passes import save
 
 
 def empty_pipe():

@@ -5,15 +5,13 @@ import re
 
 import pytest
 
-from checker.detector import Detector
 from harness.client import window
+from harness.copies import fill
 from harness.disks import stored_bytes
+from harness.releases import release, two_copies
+from harness.room import NOISY, kept_full, on_disks, send_noise
 from harness.waiting import eventually
-from test_release import release, two_copies
-from test_retire import fill
-from test_room import kept_full, on_disks, send_noise
 
-NOISY = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
 MEGABYTES = 12
 
 

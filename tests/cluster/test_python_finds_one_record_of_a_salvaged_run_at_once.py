@@ -8,9 +8,8 @@ import pytest
 
 from harness.client import decision
 from harness.cluster import BINARY
+from harness.histories import SMALL, TWO, start_in_doubt
 from harness.waiting import PATIENCE_S, now
-from test_identity import SMALL
-from test_salvage import TWO, start_in_doubt
 
 pytestmark = pytest.mark.heavy
 

@@ -2,22 +2,10 @@
 
 import pytest
 
-from checker.detector import Detector
 from harness.blobs import stored_blobs
 from harness.client import decision
-from harness.layout import striped_hosts
+from harness.copies import racks_for, shape
 from harness.waiting import eventually
-
-
-def racks_for(data_hosts):
-    """Two data hosts in each rack, which serve the same modules, and a control host in each of three."""
-    racks = {f"data{n}": f"r{n // 2}" for n in range(data_hosts)}
-    return racks | {f"control{n}": f"r{n}" for n in range(3)}
-
-
-def shape(data_hosts):
-    detector = Detector(modules=6, links_per_module=2, buffer_s=2)
-    return dict(detector=detector, hosts=striped_hosts(data_hosts), settings={"cluster.layout": "striped"})
 
 
 def rack_of(cluster, name):

@@ -7,12 +7,8 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
 from harness.layout import HOST_FOR_EACH_NODE, striped_hosts
+from harness.reasons import give_up_readout_0, losses
 from harness.waiting import now
-
-
-def losses(cluster, outcomes):
-    records = [cluster.record(outcome) for outcome in outcomes]
-    return {(r["key"], gap["reason"]) for r in records for f in r["fragments"] for gap in f["missing"]}
 
 
 @pytest.mark.parametrize("data_hosts", [1, 3])
@@ -58,13 +54,6 @@ def test_a_trigger_that_waits_for_another_link_while_a_given_up_node_returns_is_
     resume()
 
     assert losses(cluster, client.finish()) == set()
-
-
-def give_up_readout_0(cluster):
-    """Returns the function that starts it again."""
-    restart = cluster.kill("readout-0")
-    assert losses(cluster, cluster.submit(decision("lost", modules=[0]))) == {("lost", "readout_unreachable")}
-    return restart
 
 
 def test_triggers_that_wait_for_the_builders_while_a_given_up_node_returns_are_complete(running):

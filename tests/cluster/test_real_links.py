@@ -9,14 +9,14 @@ import time
 import numpy as np
 import pytest
 
-from checker.detector import MS, SECOND, Detector
+from checker.detector import MS, SECOND
 from checker.records import Gap, check_record, gaps
 from harness.boards import FRAME, SLOW, Board, Sender, introduce, packet, sealed, values, wait_for_alarm
 from harness.client import window
 from harness.cluster import BINARY
+from harness.real_links import DETECTOR
 from harness.waiting import eventually, now
 
-DETECTOR = Detector(modules=2, sample_period_ns=200_000)
 UDP = {"links.source": "udp", "links.reorder_s": 1, "detector.link_wait_s": 30}
 
 

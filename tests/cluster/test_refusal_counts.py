@@ -6,7 +6,6 @@ from checker.detector import SECOND
 from harness.client import decision
 from harness.heavy import HEAVY, QUOTA, play, use_up_quota
 from harness.waiting import now
-from test_python import pluck  # noqa: F401
 
 
 def refusals_told(cluster):
@@ -41,7 +40,7 @@ def test_a_takeover_on_full_disks_keeps_the_count_of_refusals(running):
     assert counted >= refusals_told(cluster)
 
 
-def test_run_state_has_every_refusal_that_was_told(cluster, pluck):  # noqa: F811
+def test_run_state_has_every_refusal_that_was_told(cluster, pluck):
     daq = pluck.Cluster(cluster.config)
     for told in range(1, 21):
         (outcome,) = daq.submit([pluck.Decision("old", now() - 60 * SECOND, 1, 1, [0])])

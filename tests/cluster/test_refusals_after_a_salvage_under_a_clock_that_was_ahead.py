@@ -2,10 +2,10 @@
 
 from checker.detector import SECOND
 from harness.client import decision
+from harness.clocks import skewed
 from harness.histories import SMALL, TWO, cut_power
+from harness.holes import is_called_lost
 from harness.waiting import eventually, now, sleep_until
-from test_clocks import skewed
-from test_salvage import is_called_lost
 
 
 def boot(cluster, ahead_s):

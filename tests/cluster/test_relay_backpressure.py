@@ -6,8 +6,8 @@ import time
 from harness.client import decision
 from harness.layout import HOST_FOR_EACH_NODE
 from harness.network import CLIENTS
+from harness.usage import memory
 from harness.waiting import now
-from test_counted_memory import memory
 
 
 def test_a_standby_keeps_little_of_what_it_relays(running):

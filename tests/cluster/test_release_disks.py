@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.disks import ImageDisk, SmallDisk, keep_mounts_private
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 """A check that was made while the end of the log was unknown releases nothing once the disks are back."""
 
-import os
 import shutil
 import signal
 from pathlib import Path
@@ -8,14 +7,10 @@ from pathlib import Path
 import pytest
 
 from harness import blobs
-from harness.disks import compiled, preloading
+from harness.histories import SMALL, TWO, save, start_in_doubt
+from harness.holes import cold_start_without, take_run
+from harness.releases import RELEASE, await_hold, held_before_worker
 from harness.waiting import PATIENCE_S, eventually
-from test_holes import cold_start_without, take_run
-from test_identity import SMALL, save
-from test_salvage import TWO, start_in_doubt
-
-
-RELEASE = ("release", "--run", 1, "a", "b", "--same-filesystem", "--accept-losses")
 
 
 def hold_after_the_first_comparison(release):
@@ -78,18 +73,6 @@ def test_a_pack_that_returns_under_a_leader_stays(running):
     eventually(lambda: cluster.verifies(1), "the run to be whole")
     release.send_signal(signal.SIGCONT)
     assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
-
-
-def await_hold(release):
-    assert os.WIFSTOPPED(os.waitpid(release.pid, os.WUNTRACED)[1])
-
-
-def held_before_worker(cluster, *numbers):
-    """Each look has a worker for each copy's file, and only the first of those reads the cluster."""
-    env = {**preloading(compiled("stop_at_fork")), "STOP_AT_FORK": "".join(f",{n}," for n in numbers)}
-    release = cluster.spawn(*RELEASE, "--jobs", 1, env=env)
-    await_hold(release)
-    return release
 
 
 @pytest.mark.parametrize("what", ["pack", "pack in a copied file", "last record"])

@@ -6,10 +6,10 @@ import signal
 import pytest
 
 from harness import blobs
+from harness.histories import SMALL
+from harness.holes import take_run
+from harness.releases import held_before_worker
 from harness.waiting import PATIENCE_S, eventually
-from test_holes import take_run
-from test_identity import SMALL
-from test_release_keeps_samples_that_return_during_its_check import held_before_worker
 
 
 @pytest.mark.parametrize("leaves", [False, True])

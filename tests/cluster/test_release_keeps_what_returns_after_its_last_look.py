@@ -8,10 +8,10 @@ import pytest
 
 from harness import blobs
 from harness.command_path import CommandPath
+from harness.histories import SMALL
+from harness.holes import cold_start_without, take_run
+from harness.releases import RELEASE, held_before_worker
 from harness.waiting import PATIENCE_S, eventually
-from test_holes import cold_start_without, take_run
-from test_identity import SMALL
-from test_release_keeps_samples_that_return_during_its_check import RELEASE, held_before_worker
 
 
 def export_with_gaps(cluster):

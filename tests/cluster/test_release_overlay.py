@@ -1,7 +1,7 @@
 """In a container, a folder of its own and a volume may be on one disk."""
 
 from harness.heavy import play
-from test_release import Mounts
+from harness.releases import Mounts
 
 
 def test_a_copy_in_an_overlay_counts_as_on_the_disk_beneath_it(cluster, cleanup):

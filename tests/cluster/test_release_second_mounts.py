@@ -5,7 +5,7 @@ import pytest
 from harness.disks import keep_mounts_private
 from harness.fuse_view import FuseView
 from harness.heavy import play
-from test_release import Mounts
+from harness.releases import Mounts
 
 
 @pytest.fixture

@@ -8,8 +8,8 @@ import pytest
 from harness import blobs
 from harness.disks import compiled, preloading
 from harness.exports import comparable, exported, manifest
-from test_holes import cold_start_without, release
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
+from harness.holes import cold_start_without, release
 
 FIRST_FILE = "run000001_000000.hdf5"
 

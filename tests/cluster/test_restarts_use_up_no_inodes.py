@@ -1,7 +1,7 @@
 """A cluster whose disks have no free inodes can be started, so that a run can be released."""
 
-from test_identity import SMALL, save
-from test_room import on_disks
+from harness.histories import SMALL, save
+from harness.room import on_disks
 
 
 def test_it_starts_again_and_again(configured, cleanup):

@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.copies import fill
 from harness.disks import FailingDisk, SmallDisk
+from harness.edits import many_hosts
 from harness.folders import back_up, contents, put_in_place
 from harness.histories import (
     GOSSIP_S,
@@ -43,13 +45,6 @@ from harness.histories import (
     verdict,
 )
 from harness.waiting import eventually
-from test_retire import fill
-
-
-def many_hosts(data_hosts):
-    control = {f"control{n}": [f"trigger-{n}", f"etcd-{n}", f"storage-{n}"] for n in range(3)}
-    data = {f"data{n}": [f"storage-{3 + n}"] for n in range(data_hosts)}
-    return {**control, **data, "detector": ["readout-0", "builder-0", "monitor-0"]}
 
 
 def assert_released_run_stays(cluster, backups, seconds=2 * GOSSIP_S):

@@ -5,26 +5,8 @@ import pty
 
 import pytest
 
+from harness.copies import assert_readable_without, destroy, fill
 from harness.waiting import eventually
-
-
-def fill(cluster):
-    with cluster.load(reader=False) as load:
-        load.run_for(0.5)
-
-
-def destroy(cluster, name):
-    """A file in place of its folder keeps the node from ever starting."""
-    cluster.wipe(name)
-    cluster.folder(name).write_text("")
-
-
-def assert_readable_without(cluster, name):
-    """Proves that no record has its only copy there."""
-    count = cluster.status()["saved"]
-    resume = cluster.pause(name)
-    assert cluster.try_read(cluster.runs[-1], range(1, count + 1)), f"unreadable without {name}"
-    resume()
 
 
 def test_a_retired_storage_node_is_made_up_for_and_not_missed(running):

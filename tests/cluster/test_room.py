@@ -1,47 +1,21 @@
 """However room is spread or taken away, a trigger is saved or busy, and a run can be stopped and released."""
 
-import contextlib
 import ctypes
-import random
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from checker.detector import MS, Detector
-from harness.boards import Sender, introduce, packet
 from harness.client import decision, window
-from harness.disks import Disk, SmallDisk
+from harness.disks import Disk
 from harness.heavy import HEAVY, play
+from harness.releases import Mounts, release, two_copies
+from harness.room import kept_full, on_disks, send_noise
 from harness.waiting import eventually, now
-from test_release import Mounts, release, two_copies
 
 PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
-
-
-def on_disks(configured, cleanup, disks, **options):
-    cluster = configured(**options)
-    disks = [
-        cleanup.enter_context(SmallDisk(cluster.folder(f"storage-{n}"), **d)) for n, d in enumerate(disks)
-    ]
-    cluster.up()
-    cluster.start_run()
-    return cluster, disks
-
-
-def send_noise(cluster, frames):
-    """Samples that do not compress, from a moment ago. Returns their time."""
-    detector = cluster.detector
-    first = (now() // detector.sample_period_ns // 64 - frames) * 64
-    with Sender(cluster) as sender:
-        introduce(cluster, sender, [0], first)
-        for frame in range(frames):
-            noise = random.Random(frame).randbytes(128 * detector.channels)
-            sender.send(packet(0, first + 64 * frame, payload=noise))
-            time.sleep(0.001)
-    return first * detector.sample_period_ns
 
 
 def test_uneven_disks_accept_only_what_they_can_save(configured, cleanup):
@@ -77,25 +51,6 @@ def test_disks_without_inodes_mean_busy_and_keep_some_for_stop_and_release(confi
         disk.free_inodes()
     cluster.start_run()
     eventually(lambda: cluster.results(decision(str(now()))) == ["saved"], "room again")
-
-
-@contextlib.contextmanager
-def kept_full(disks):
-    """Something else takes all room as it comes free."""
-    over = threading.Event()
-
-    def keep_filling():
-        while not over.wait(0.01):
-            for disk in disks:
-                disk.fill()
-
-    filler = threading.Thread(target=keep_filling)
-    filler.start()
-    try:
-        yield
-    finally:
-        over.set()
-        filler.join()
 
 
 def test_a_run_is_stopped_and_released_on_disks_that_are_kept_full(configured, cleanup):

@@ -2,15 +2,14 @@
 
 from checker.detector import SECOND
 from harness import archives, blobs
+from harness.archivers import SHORT_VOLUMES
 from harness.client import decision
 from harness.disks import stored_bytes
+from harness.fillers import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
 from harness.histories import SMALL, STORAGE, release, save
 from harness.known_bugs import known_bug, open_bug
+from harness.room import on_disks, replace_the_leader, start_with_a_record_that_waits
 from harness.waiting import eventually, now
-from test_archivers import SHORT_VOLUMES, archiving  # noqa: F401
-from test_reserved_blocks import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
-from test_room import on_disks
-from test_room_under_faults import replace_the_leader, start_with_a_record_that_waits
 
 
 @open_bug(958, "the log is freed only from its start, and never by `release`")
@@ -32,7 +31,7 @@ def test_a_released_run_gives_back_its_room_also_if_that_is_mostly_log(running):
         eventually(lambda: stored_bytes(folder) < before / 2, "half of the room", cluster.allow(15))
 
 
-def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving):  # noqa: F811
+def test_a_run_is_archived_by_hand_after_the_archivers_were_removed(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early", 1)
     eventually(lambda: cluster.status()["archived"] == 1, "a volume")

@@ -8,9 +8,9 @@ from checker.detector import MS, US, Detector
 from harness import blobs
 from harness.archives import archive, folders
 from harness.client import decision
+from harness.releases import release, two_copies
+from harness.room import on_disks
 from harness.waiting import eventually, now
-from test_release import release, two_copies
-from test_room import on_disks
 
 
 def log_bytes(cluster):

@@ -1,53 +1,16 @@
 """Accepted triggers keep their room on the disks through takeovers, repair and sudden fills."""
 
 import os
-import random
 import time
-import tomllib
 
-from checker.detector import MS, SECOND, Detector
+from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.client import decision, window
-from harness.disks import segment_files, stored_bytes
+from harness.disks import segment_files
 from harness.heavy import HEAVY
+from harness.releases import release, two_copies
+from harness.room import DETECTOR, MIB, on_disks, replace_the_leader, start_with_a_record_that_waits, stored
 from harness.waiting import eventually, now
-from test_release import release, two_copies
-from test_room import on_disks
-
-MIB = 1 << 20
-# A second of all modules has 12.8 MB.
-DETECTOR = Detector(modules=8, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=4)
-
-
-def stored(cluster, node=0):
-    return stored_bytes(cluster.folder(f"storage-{node}"))
-
-
-def start_with_a_record_that_waits(configured, running, tmp_path, first=lambda cluster: None):
-    """As large a one as is accepted. It lacks only link 7, and its samples do not compress.
-
-    With one readout node it never gets an interim record, whose packs the next leader would take over.
-    """
-    noise = tmp_path / "noise.bin"
-    noise.write_bytes(random.Random(1).randbytes(MIB))
-    keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
-    settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
-    settings |= {"cluster.storage_quota_bytes": 32 * MIB, "detector.link_wait_s": 60}
-    stall = {"kind": "stall", "link": 7, "start_s": 0.1, "length_s": 3600}
-    cluster = running(
-        restart=True, detector=DETECTOR, readouts=1, storage=2, settings=settings, faults=[stall]
-    )
-    first(cluster)
-    before = stored(cluster)
-    client = cluster.client(timeout=60)
-    for count, length in enumerate(range(2400 * MS, 0, -200 * MS), 1):
-        client.feed(window(f"k{count}", now(), now() + length, modules="all", send=0))
-        eventually(lambda count=count: len(client.heard("accepted", "refused")) == count, "an answer")
-        if client.heard("accepted"):
-            break
-    size = length * 7 * 2 * DETECTOR.channels // DETECTOR.sample_period_ns
-    eventually(lambda: stored(cluster) >= before + size, "the other links to be stored")
-    return cluster, client, size
 
 
 def expect_it_saved(cluster, client):
@@ -61,12 +24,6 @@ def test_a_new_leader_has_room_to_store_a_record_again(configured, running, tmp_
     expect_it_saved(cluster, client)
     cluster.stop_run()
     assert cluster.verifies(1)
-
-
-def replace_the_leader(cluster):
-    cluster.kill(cluster.leader())
-    cluster.leader()
-    time.sleep(1)  # For it to store what it wants to.
 
 
 def test_any_number_of_leaders_store_a_record_once(configured, running, tmp_path):

@@ -1,25 +1,17 @@
 """The service has a user of its own, and root has been at work in its folders."""
 
-import os
 import subprocess
 import time
 
 import pytest
 
-from harness.client import decision
+from harness.histories import SMALL
+from harness.service import give, save
 from harness.users import NOBODY, run_as_nobody
 from harness.waiting import PATIENCE_S, eventually
-from test_identity import SMALL
 
 # Longer than reads may fail before a node takes that for damage.
 PASSING_TROUBLE_S = 22
-
-
-def save(cluster, prefix, count):
-    """Through a pipe, since the user may not read the test's files."""
-    client = cluster.client()
-    client.feed(*(decision(f"{prefix}{n}", modules="all") for n in range(count)))
-    assert [outcome.result for outcome in client.finish()] == ["saved"] * count
 
 
 @pytest.fixture
@@ -30,13 +22,6 @@ def cluster(configured):
     cluster.start_run()
     save(cluster, "key", 3)
     return cluster
-
-
-def give(user, files):
-    """Pluck makes its files with mode 0600."""
-    assert files
-    for file in files:
-        os.chown(file, user, user)
 
 
 def packs(cluster):

@@ -4,12 +4,11 @@ from checker.detector import MS
 from harness import blobs
 from harness.client import decision
 from harness.histories import SMALL, save
+from harness.holes import cold_start_without, partly
 from harness.waiting import eventually, now
-from test_holes import cold_start_without, partly
-from test_python import pluck  # noqa: F401
 
 
-def test_each_run_has_the_times_of_its_live_time_and_the_counts_of_its_list(configured, pluck):  # noqa: F811
+def test_each_run_has_the_times_of_its_live_time_and_the_counts_of_its_list(configured, pluck):
     cluster = configured(**SMALL)
     cluster.up()
     assert cluster.objects("runs") == []

@@ -31,6 +31,7 @@ from harness.histories import (
     start_in_doubt,
     wait_for_the_notes,
 )
+from harness.holes import is_called_lost
 from harness.layout import THREE_SERVERS
 from harness.users import NOBODY, run_as_nobody
 from harness.waiting import eventually, now
@@ -433,12 +434,6 @@ def salvage_without_two_disks(cluster):
     cluster.wipe(*TWO)
     start_in_doubt(cluster)
     salvage(cluster)
-
-
-def is_called_lost(cluster, line):
-    """The checker allows `unknown` only with a time limit. One that comes from that limit has no detail."""
-    (outcome,) = cluster.submit(line, timeout=30)
-    return outcome.result == "unknown" and "lost" in outcome.events[-1].get("detail", "")
 
 
 def test_retries_of_what_only_the_lost_pages_had_end_in_unknown_and_their_exclusions_stay(running):

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from harness.edits import many_hosts
 from harness.folders import back_up
 from harness.histories import (
     SMALL,
@@ -19,7 +20,6 @@ from harness.histories import (
     start_in_doubt,
 )
 from harness.waiting import eventually
-from test_restores import many_hosts
 
 
 @pytest.mark.parametrize("wrong_folder", ["another cluster's", "missed in a restore"])

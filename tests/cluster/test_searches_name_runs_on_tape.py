@@ -1,12 +1,12 @@
 """A search of an archive's folder is not empty in silence if the run that it needs has left."""
 
+from harness.archivers import SHORT_VOLUMES, wait_until_archived
 from harness.archives import finished_volumes, volumes
 from harness.histories import save
 from harness.waiting import eventually, now
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 
 
-def test_a_run_is_named_though_the_start_of_the_next_is_on_tape_too(archiving):  # noqa: F811
+def test_a_run_is_named_though_the_start_of_the_next_is_on_tape_too(archiving):
     cluster, (folder, _) = archiving(SHORT_VOLUMES)
     for run in (1, 2):
         save(cluster, f"run {run}, ", 1)

@@ -6,8 +6,8 @@ from checker.detector import MS, Detector
 from checker.records import gaps
 from harness.client import decision, window
 from harness.heavy import QUOTA
+from harness.reasons import give_up_readout_0
 from harness.waiting import now
-from test_reach import give_up_readout_0
 
 
 def missing_links(running, readout_1_stays_away):

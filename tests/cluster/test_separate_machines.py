@@ -1,22 +1,13 @@
 """Machines with folders of their own, which know different things about the cluster."""
 
 import json
-import shutil
 import subprocess
-from pathlib import Path
 
 from harness import blobs
 from harness.disks import compiled, preloading
+from harness.edits import assert_all_modules_are_saved, machine, min_charge_is_nine
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
-from test_configuration import assert_all_modules_are_saved, min_charge_is_nine
-
-
-def machine(cluster, name):
-    """Copies the file and the credentials to a new folder, and returns the file."""
-    cluster.pluck("credentials")
-    shutil.copytree(cluster.root / "state" / "credentials", cluster.root / name / "state" / "credentials")
-    return Path(shutil.copy(cluster.config, cluster.root / name))
 
 
 def test_a_client_that_took_an_edited_file_while_no_trigger_node_answered_is_refused(running):

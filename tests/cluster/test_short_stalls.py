@@ -6,8 +6,8 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
+from harness.livetime import dead
 from harness.waiting import now, sleep_until
-from test_livetime import dead
 
 
 @pytest.mark.parametrize("role", ["trigger", "etcd", "storage", "builder"])

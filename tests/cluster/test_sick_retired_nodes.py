@@ -8,9 +8,9 @@ import pytest
 
 from harness import blobs
 from harness.disks import RemovableDisk, SmallDisk
+from harness.histories import GOSSIP_S, SMALL, save
 from harness.waiting import eventually
 from harness.web import Site
-from test_identity import GOSSIP_S, SMALL, save
 
 
 def retire(cluster):

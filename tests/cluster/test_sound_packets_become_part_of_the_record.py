@@ -5,20 +5,11 @@ import dataclasses
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.boards import BOOTED, FRAME, PROOF_S, SLOW, UDP, Board, frame_at, packet
-from harness.client import window
+from harness.passes import save
+from harness.real_links import wait_for_a_complete_record
 from harness.waiting import eventually, now
-from test_two_passes import save
 
 ONE_LINK = dataclasses.replace(SLOW, modules=1, links_per_module=1, buffer_s=20)
-
-
-def wait_for_a_complete_record(cluster, lag=0):
-    def is_complete():
-        begin = now() - lag
-        (outcome,) = cluster.submit(window(f"probe {begin}", begin, begin + 100 * MS))
-        return outcome.last.get("complete")
-
-    eventually(is_complete, "a complete record")
 
 
 def test_a_lagging_link_is_waited_for_again_after_a_pause(running):

@@ -3,8 +3,8 @@
 import os
 import time
 
-from test_identity import SMALL, save
-from test_room import on_disks
+from harness.histories import SMALL, save
+from harness.room import on_disks
 
 
 def test_a_large_folder_with_few_free_inodes_takes_triggers(configured, cleanup):

@@ -1,9 +1,9 @@
 """When too few storage nodes are left, Pluck says so, and no command makes it worse."""
 
+from harness.copies import destroy, fill
 from harness.layout import THREE_SERVERS
+from harness.mounts import findings
 from harness.waiting import eventually
-from test_mounts import findings
-from test_retire import destroy, fill
 
 
 def test_a_retirement_that_would_stop_all_saving_is_refused(cluster):

@@ -20,11 +20,10 @@ from harness.boards import (
     with_link_0_off,
 )
 from harness.client import window
+from harness.clocks import HOUR, SettableClock, first_complete, start_on_one_clock
+from harness.holds import accepted
+from harness.livetime import livetime
 from harness.waiting import eventually, now
-from test_clock_steps import first_complete
-from test_held_samples import accepted
-from test_livetime import livetime
-from test_wrong_clocks import HOUR, SettableClock, start_on_one_clock
 
 
 @pytest.fixture

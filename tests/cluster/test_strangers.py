@@ -3,26 +3,12 @@
 import contextlib
 import http.client
 import resource
-import socket
 import time
-
-import pytest
 
 from harness import descriptors
 from harness.client import decision
+from harness.usage import idle_connections
 from harness.web import Site
-
-
-@contextlib.contextmanager
-def idle_connections(port, count):
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard < 2 * count:
-        pytest.skip("this needs more file descriptors")
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
-    with contextlib.ExitStack() as sockets:
-        for _ in range(count):
-            sockets.enter_context(socket.create_connection(("127.0.0.1", port)))
-        yield
 
 
 def assert_new_peers_get_in(cluster):

@@ -16,10 +16,9 @@ from harness.client import decision, window
 from harness.exports import comparable, listed_files
 from harness.heavy import HEAVY
 from harness.histories import SMALL
+from harness.holes import cold_start_without, partly, take_run
 from harness.tables import exported_tables, rows
 from harness.waiting import now
-from test_holes import cold_start_without, partly, take_run
-from test_python import pluck  # noqa: F401
 
 EXAMPLE = Path(__file__).parents[2] / "examples/read_tables/read_tables.py"
 TABLES = ("--layout", "tables")
@@ -42,7 +41,7 @@ def falsify(folder, column):
     exports.manifest_file(folder).write_text(json.dumps(manifest))
 
 
-def test_tables_have_every_record_and_each_shared_sample_once(running, pluck, monkeypatch):  # noqa: F811
+def test_tables_have_every_record_and_each_shared_sample_once(running, pluck, monkeypatch):
     drops = {"kind": "drop", "link": 1, "length_s": 0.002, "every_s": 0.02}
     cluster = running(detector=HEAVY, faults=[drops])
     t, root = now() + 500 * MS, cluster.root

@@ -4,8 +4,7 @@ import shutil
 
 import pytest
 
-from test_identity import SMALL, save
-from test_salvage import listed
+from harness.histories import SMALL, listed, save
 
 
 def with_changed_dir(running):

@@ -2,10 +2,10 @@
 
 import signal
 
+from harness.archivers import ARCHIVE, wait_until_archived
 from harness.archives import folders, held_before_rename
 from harness.histories import SMALL, save
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import ARCHIVE, wait_until_archived
 
 
 def test_the_command_succeeds_although_an_archiver_overtakes_it(running):

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness.disks import bind, keep_mounts_private
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
 
 PACKAGED_DIR = "/var/lib/pluck"
 

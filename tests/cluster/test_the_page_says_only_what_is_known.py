@@ -3,13 +3,12 @@
 import time
 
 from checker.detector import SECOND
+from harness.archivers import SHORT_VOLUMES
 from harness.client import decision
 from harness.freeing import wait_until_freed
 from harness.histories import SMALL, save
 from harness.waiting import eventually, now
 from harness.web import Site
-from test_archivers import SHORT_VOLUMES, archiving  # noqa: F401
-from test_web_page import browser  # noqa: F401
 
 LOSE_ANSWERS_TO_COMMANDS = """
 const send = window.fetch;
@@ -32,7 +31,7 @@ def overviews(site, seconds):
         time.sleep(0.2)
 
 
-def test_a_search_calls_nothing_lost_that_is_in_absent_folders(archiving):  # noqa: F811
+def test_a_search_calls_nothing_lost_that_is_in_absent_folders(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "archived key", 1)
     wait_until_freed(cluster, "archived key0")
@@ -42,7 +41,7 @@ def test_a_search_calls_nothing_lost_that_is_in_absent_folders(archiving):  # no
         assert "has lost" not in site.request("/api/records", key="archived key0")[1]
 
 
-def test_the_alarms_name_both_absent_folders(archiving):  # noqa: F811
+def test_the_alarms_name_both_absent_folders(archiving):
     cluster, pair = archiving()
     site = Site(cluster)
     restart = cluster.kill(*cluster.names("archiver"))  # So that none looks between the two moves.
@@ -56,7 +55,7 @@ def test_the_alarms_name_both_absent_folders(archiving):  # noqa: F811
     eventually(are_named, "both folders to be named", cluster.allow(12))
 
 
-def test_the_runs_and_the_history_are_marked_once_they_are_stale(running, browser):  # noqa: F811
+def test_the_runs_and_the_history_are_marked_once_they_are_stale(running, browser):
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.wait_for("#runs", "running")
@@ -66,7 +65,7 @@ def test_the_runs_and_the_history_are_marked_once_they_are_stale(running, browse
         assert float(card.value_of_css_property("opacity")) < 1 or "Out of date" in card.text
 
 
-def test_a_rate_that_is_not_known_is_not_shown_as_zero(running, browser):  # noqa: F811
+def test_a_rate_that_is_not_known_is_not_shown_as_zero(running, browser):
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.wait_for("#run-leader", "led by")
@@ -88,7 +87,7 @@ def test_a_dump_that_is_all_written_is_shown_by_its_second_copies(running):
     assert dump["phase"] == "draining" and dump["copied_bytes"] < dump["bytes"]
 
 
-def test_a_command_whose_answer_is_lost_is_not_said_to_have_failed(running, browser):  # noqa: F811
+def test_a_command_whose_answer_is_lost_is_not_said_to_have_failed(running, browser):
     cluster = running(**SMALL)
     browser.get(Site(cluster).url)
     browser.execute_script(LOSE_ANSWERS_TO_COMMANDS)

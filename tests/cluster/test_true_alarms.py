@@ -4,10 +4,10 @@ import time
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
+from harness.clocks import skewed
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now
 from harness.web import Site
-from test_clocks import skewed
 
 
 def kinds(cluster):

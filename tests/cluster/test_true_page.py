@@ -4,7 +4,6 @@ from harness.client import decision
 from harness.histories import TWO, begin_anew, start_in_doubt
 from harness.waiting import eventually
 from harness.web import Site
-from test_web_page import browser  # noqa: F401
 
 
 def open_with_a_record(cluster, page):
@@ -17,7 +16,7 @@ def is_drawn(page):
     return page.execute_script("return document.getElementById('picture').width > 0")
 
 
-def test_the_page_starts_a_run_after_a_salvage(cluster, browser):  # noqa: F811
+def test_the_page_starts_a_run_after_a_salvage(cluster, browser):
     assert cluster.results(decision("first")) == ["saved"]
     cluster.stop_run()
     cluster.wait_for_two_copies()
@@ -31,14 +30,14 @@ def test_the_page_starts_a_run_after_a_salvage(cluster, browser):  # noqa: F811
     assert cluster.status()["run"] > 1000
 
 
-def test_a_search_that_finds_nothing_draws_nothing(cluster, browser):  # noqa: F811
+def test_a_search_that_finds_nothing_draws_nothing(cluster, browser):
     open_with_a_record(cluster, browser)
     browser.search(trigger=2)
     browser.wait_for("#search-state", "No record found")
     assert not is_drawn(browser) and "trigger 1" not in browser.texts("#record-title")[0]
 
 
-def test_no_picture_is_left_to_drag_on_while_another_loads(cluster, browser):  # noqa: F811
+def test_no_picture_is_left_to_drag_on_while_another_loads(cluster, browser):
     open_with_a_record(cluster, browser)
     assert cluster.results(decision("second")) == ["saved"]
     browser.search()
@@ -48,7 +47,7 @@ def test_no_picture_is_left_to_drag_on_while_another_loads(cluster, browser):  #
     assert not is_drawn(browser)
 
 
-def test_a_row_from_before_a_fresh_start_draws_no_other_record(cluster, browser):  # noqa: F811
+def test_a_row_from_before_a_fresh_start_draws_no_other_record(cluster, browser):
     open_with_a_record(cluster, browser)
     begin_anew(cluster)
     assert cluster.start_run() == 1
@@ -59,7 +58,7 @@ def test_a_row_from_before_a_fresh_start_draws_no_other_record(cluster, browser)
     assert not is_drawn(browser)
 
 
-def test_what_a_new_monitor_cannot_know_is_shown_as_not_known(cluster, browser):  # noqa: F811
+def test_what_a_new_monitor_cannot_know_is_shown_as_not_known(cluster, browser):
     url = Site(cluster).url
     cluster.kill(*cluster.names("trigger"))
     cluster.kill("monitor-0")()
@@ -75,7 +74,7 @@ def test_what_a_new_monitor_cannot_know_is_shown_as_not_known(cluster, browser):
     browser.wait_for("#connection", "Whether data is being taken is not known")
 
 
-def test_searches_without_a_leader_end_at_once_and_block_nothing(cluster, browser):  # noqa: F811
+def test_searches_without_a_leader_end_at_once_and_block_nothing(cluster, browser):
     open_with_a_record(cluster, browser)
     cluster.kill(*cluster.names("trigger"))
     browser.wait_for("#run-leader", "no leader")
@@ -85,7 +84,7 @@ def test_searches_without_a_leader_end_at_once_and_block_nothing(cluster, browse
     assert browser.texts("#connection") == [""]
 
 
-def test_a_wrong_token_leaves_no_header_and_a_right_one_is_not_called_wrong(cluster, browser):  # noqa: F811
+def test_a_wrong_token_leaves_no_header_and_a_right_one_is_not_called_wrong(cluster, browser):
     site = Site(cluster)
     browser.get(site.url)
     browser.wait_for("#run", "Run 1")
@@ -100,7 +99,7 @@ def test_a_wrong_token_leaves_no_header_and_a_right_one_is_not_called_wrong(clus
     )
 
 
-def test_the_banner_of_a_failed_command_ends(cluster, browser):  # noqa: F811
+def test_the_banner_of_a_failed_command_ends(cluster, browser):
     browser.get(Site(cluster).url)
     browser.press("#stop")
     cluster.kill("monitor-0")

@@ -8,11 +8,11 @@ from harness import processes
 from harness.blobs import packs
 from harness.boards import UDP, Board, packet, wait_for_samples
 from harness.client import decision, window
+from harness.holds import accepted
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
+from harness.reasons import causes, explain
 from harness.waiting import eventually, now, sleep_until
-from test_explain import causes, explain
-from test_held_samples import accepted
 
 SHORT_BUFFER = Detector(modules=2, sample_period_ns=50_000, buffer_s=3)
 

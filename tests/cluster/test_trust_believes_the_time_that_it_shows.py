@@ -4,9 +4,9 @@ import dataclasses
 
 from checker.detector import MS, SECOND
 from harness.boards import FRAME, UDP, Board, packet
+from harness.passes import ONE_LINK, Link, Source, save, values_in
+from harness.real_links import wait_for_a_complete_record
 from harness.waiting import PATIENCE_S, eventually, now
-from test_sound_packets_become_part_of_the_record import wait_for_a_complete_record
-from test_two_passes import ONE_LINK, Link, Source, save, values_in
 
 DETECTOR = dataclasses.replace(ONE_LINK, buffer_s=20)
 

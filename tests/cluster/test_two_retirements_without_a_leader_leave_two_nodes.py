@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from test_identity import SMALL, save
+from harness.histories import SMALL, save
 
 
 @pytest.mark.parametrize("is_led", [True, False])

@@ -7,9 +7,9 @@ from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
 from harness.boards import EXTERNAL, ring_writer, wait_for_samples
 from harness.client import window
+from harness.holds import accepted, wait_for_signposts
+from harness.real_links import delete_rings
 from harness.waiting import eventually, now, sleep_until
-from test_held_samples import accepted, wait_for_signposts
-from test_link_faults import delete_rings
 
 DETECTOR = Detector(modules=1, sample_period_ns=50_000, buffer_s=3)
 

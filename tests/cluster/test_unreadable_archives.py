@@ -8,12 +8,11 @@ import signal
 import pytest
 
 from harness import blobs
+from harness.archivers import ARCHIVE, await_freed
 from harness.archives import archive, contents, faults, flip, folders, volumes
 from harness.disks import FailingDisk
 from harness.histories import SMALL, save
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import ARCHIVE
-from test_freed_log import await_freed
 
 
 @pytest.fixture

@@ -7,8 +7,8 @@ import pytest
 
 from checker.detector import Detector
 from harness import processes
+from harness.edits import machine
 from harness.layout import THREE_SERVERS
-from test_separate_machines import machine
 
 
 @pytest.mark.parametrize("is_changed", [False, True])

@@ -11,38 +11,17 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
 from harness import blobs
+from harness.archivers import SHORT_VOLUMES, wait_until_archived
 from harness.archives import archive, flip, folders
 from harness.client import decision
-from harness.exports import comparable, exported
-from harness.exports import manifest as export_manifest
+from harness.dumps import PATIENT, hold_up_a_dump, triggers
+from harness.excerpts import excerpt
+from harness.exports import comparable, exported, manifest as export_manifest
 from harness.histories import SMALL
+from harness.holes import cold_start_without
 from harness.tables import exported_tables
 from harness.waiting import PATIENCE_S, eventually, now, sleep_until
 from harness.web import Site
-from test_analysis import excerpt
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_holes import cold_start_without
-from test_python import pluck  # noqa: F401
-
-# The buffer outlasts a test, so a dump waits for a paused readout node, and loses nothing.
-PATIENT = {
-    **SMALL,
-    "readouts": 2,
-    "detector": Detector(modules=4, links_per_module=2, sample_period_ns=100_000, buffer_s=120),
-}
-
-
-def hold_up_a_dump(cluster):
-    """Trigger 2 of three is a dump, and the run is rolled. Returns the function that lets it be saved."""
-    assert cluster.results(decision("before")) == ["saved"]
-    events = cluster.objects("dump", "--before", 0, "--after", 3, "--modules", "2-3", "--no-wait")
-    resume = cluster.pause("readout-1")
-    assert [event["event"] for event in events] == ["start", "accepted"]
-    assert cluster.results(decision("after")) == ["saved"]
-    cluster.runs.append(int(cluster.pluck("run", "roll").stdout))
-    eventually(lambda: cluster.objects("runs")[0]["phase"] == "stopped", "run 1 to stop")
-    assert cluster.results(decision("next")) == ["saved"]
-    return resume
 
 
 def assert_only_the_dump_is_amiss(cluster):
@@ -52,11 +31,7 @@ def assert_only_the_dump_is_amiss(cluster):
     assert "dump 2 is not saved yet" in done.stdout + done.stderr
 
 
-def triggers(records):
-    return [record["trigger"] for record in records]
-
-
-def test_every_interface_reads_any_part_of_a_dump(running, pluck):  # noqa: F811
+def test_every_interface_reads_any_part_of_a_dump(running, pluck):
     cluster = running(**PATIENT)
     sleep_until((at := now() + 300 * MS))
     asking = "dump", "--before", "250ms", "--after", 2.5, "--at", at
@@ -136,7 +111,7 @@ def test_the_alarm_also_stands_while_too_many_dumps_are_unsaved(running):
     assert status["dump_room"]["limit"] == client.heard("refused")[0]["detail"]
 
 
-def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(running, pluck):  # noqa: F811
+def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(running, pluck):
     cluster = running(**PATIENT)
     followed, resumed, early = (cluster.root / name for name in ("followed", "resumed", "early"))
     follower = cluster.spawn("export", "--run", 1, "--follow", "--delay", 0, "--layout", "tables", followed)
@@ -194,7 +169,7 @@ def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(runn
 
 
 @pytest.mark.smoke
-def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archiving):  # noqa: F811
+def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archiving):
     cluster, pair = archiving(SHORT_VOLUMES, **PATIENT)
     resume = hold_up_a_dump(cluster)
     eventually(lambda: cluster.status()["archived"] == 1, "the next run's record to be archived")
@@ -233,7 +208,7 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     assert cluster.objects("get", "--run", 1, 2) == [record]
 
 
-def test_a_saved_dump_counts_among_what_waits_for_the_archive(archiving):  # noqa: F811
+def test_a_saved_dump_counts_among_what_waits_for_the_archive(archiving):
     cluster, pair = archiving({**SHORT_VOLUMES, "archive.volume_s": 600}, **PATIENT)
     pair[1].rename(cluster.root / "away")
     cluster.pluck("dump", "--before", 0, "--after", 2)
@@ -242,7 +217,7 @@ def test_a_saved_dump_counts_among_what_waits_for_the_archive(archiving):  # noq
     assert lag["waiting_bytes"] > 0.9 * sum(len(pack.data) for pack in blobs.packs(cluster, 1))
 
 
-def test_python_gives_all_but_a_dump_that_exceeds_the_memory(running, pluck):  # noqa: F811
+def test_python_gives_all_but_a_dump_that_exceeds_the_memory(running, pluck):
     cluster = running(
         **{**SMALL, "detector": Detector(modules=1, channels=256, sample_period_ns=10_000, buffer_s=1)}
     )

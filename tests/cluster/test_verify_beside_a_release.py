@@ -5,8 +5,8 @@ import signal
 import subprocess
 
 from harness.heavy import HEAVY, play
+from harness.histories import release_arguments
 from harness.waiting import PATIENCE_S, eventually
-from test_identity import release_arguments
 
 
 def test_verify_beside_a_release_reports_no_loss(running):

@@ -5,12 +5,12 @@ import time
 
 import h5py
 
+from harness.archivers import SHORT_VOLUMES, wait_until_archived
 from harness.archives import volumes
 from harness.histories import SMALL
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
 
 
-def test_pauses_and_stalls_that_span_cuts_are_dead_in_the_indexes(archiving):  # noqa: F811
+def test_pauses_and_stalls_that_span_cuts_are_dead_in_the_indexes(archiving):
     stall = {"kind": "stall", "link": 0, "start_s": 1, "length_s": 1.2, "every_s": 1.7}
     cluster, pair = archiving(SHORT_VOLUMES, **SMALL, faults=[stall])
     cluster.pluck("pulse", "--hz", 20, "--seconds", 5, "--modules", 1, expect=None)

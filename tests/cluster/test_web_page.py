@@ -1,12 +1,11 @@
 """The web page in a real browser."""
 
-import pytest
 from selenium.webdriver import ActionChains
 
 from checker.detector import MS, Detector
 from harness.client import decision, window
 from harness.waiting import eventually, now
-from harness.web import Browser, Site
+from harness.web import Site
 
 COLOURS = """
     const canvas = document.getElementById('picture');
@@ -14,13 +13,6 @@ COLOURS = """
     return [...new Set(new Uint32Array(data.buffer))];
 """
 LINK_GAP_COLOUR = int.from_bytes(bytes([245, 184, 74, 255]), "little")
-
-
-@pytest.fixture
-def browser():
-    with Browser() as opened:
-        yield opened
-        assert opened.script_errors() == []
 
 
 def test_the_page_asks_for_the_token_and_then_controls_the_run(cluster, browser):

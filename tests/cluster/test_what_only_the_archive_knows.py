@@ -4,6 +4,13 @@ import subprocess
 import threading
 
 from harness import blobs
+from harness.archivers import (
+    SHORT_VOLUMES,
+    await_freed,
+    wait_for_alarm,
+    wait_until_archived,
+    with_storage_down,
+)
 from harness.archives import archive, finished_volumes, folders
 from harness.client import decision
 from harness.folders import back_up
@@ -21,9 +28,6 @@ from harness.histories import (
 from harness.known_bugs import known_bug, open_bug
 from harness.last_release import installed, last_release
 from harness.waiting import PATIENCE_S, eventually
-from test_archivers import SHORT_VOLUMES, archiving, wait_for_alarm, wait_until_archived  # noqa: F401
-from test_freed_log import await_freed
-from test_only_verified_data_is_freed import with_storage_down
 
 
 def test_a_reader_whose_run_was_freed_under_it_waits_for_a_leaders_word(running):
@@ -169,7 +173,7 @@ def test_nor_do_the_archivers_write_that_one_twice(configured):
         assert run["saved"] == 2
 
 
-def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):  # noqa: F811
+def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):
     with installed(last_release()):  # Its command takes all of a run that waits for volume 1.
         cluster, pair = archiving(SHORT_VOLUMES)
         cluster.stop_run()
@@ -205,7 +209,7 @@ def retry_after_a_restart(cluster, line):
 
 
 @open_bug(1243, "a dump's retry needs its run's ordinary volumes")
-def test_a_dumps_retry_needs_only_its_own_volume(archiving):  # noqa: F811
+def test_a_dumps_retry_needs_only_its_own_volume(archiving):
     cluster, pair = archiving()
     dump = decision("supernova", modules="all", dump=True)
     assert cluster.results(dump) == ["saved"]

@@ -10,16 +10,13 @@ import pytest
 
 from checker.detector import MS
 from harness import blobs
+from harness.archivers import SHORT_VOLUMES, await_freed, wait_until_archived
 from harness.archives import archive, finished_volumes, folders, records_in, volumes
 from harness.client import decision
-from harness.exports import exported, listed_files, manifest_file
-from harness.exports import manifest as export_manifest
+from harness.dumps import PATIENT, hold_up_a_dump, triggers
+from harness.exports import exported, listed_files, manifest as export_manifest, manifest_file
 from harness.histories import SMALL, back_up_all, release, restore, save, take_run
 from harness.waiting import eventually, now
-from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
-from test_freed_log import await_freed
-from test_python import pluck  # noqa: F401
-from test_using_dumps import PATIENT, hold_up_a_dump, triggers
 
 
 def names(records):
@@ -49,9 +46,7 @@ def archive_all(cluster):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_a_follower_gives_all_runs_however_they_overlap_and_whichever_is_on_tape(
-    running, pluck, seed  # noqa: F811
-):
+def test_a_follower_gives_all_runs_however_they_overlap_and_whichever_is_on_tape(running, pluck, seed):
     cluster, dice = running(**SMALL), random.Random(seed)
     daq = pluck.Cluster(cluster.config)
     # Run 1 outlasts run 2, and run 2's dump outlasts both.
@@ -90,7 +85,7 @@ def test_a_follower_gives_all_runs_however_they_overlap_and_whichever_is_on_tape
                 assert names(given) == [name for name in order if name[0] != run]
 
 
-def test_a_follower_of_an_archive_gives_the_runs_after_a_restore(running, pluck):  # noqa: F811
+def test_a_follower_of_an_archive_gives_the_runs_after_a_restore(running, pluck):
     cluster = running(**SMALL)
     save(cluster, "kept", 2)
     backups, pair = back_up_all(cluster), folders(cluster)
@@ -107,9 +102,7 @@ def test_a_follower_of_an_archive_gives_the_runs_after_a_restore(running, pluck)
     assert given == names(folder.records(None)) and len(given) == 17
 
 
-def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away(
-    archiving, pluck  # noqa: F811
-):
+def test_a_runs_last_volume_costs_only_its_own_records_and_only_while_it_is_away(archiving, pluck):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early", 2)
     eventually(lambda: records_in(finished_volumes(pair[0])) == 2, "volumes with both records")
@@ -150,7 +143,7 @@ def test_a_search_by_time_needs_no_run_on_tape_that_has_no_window_then(running):
         assert "run 1" in cluster.pluck("list", "--archive", pair[0], "--at", first["t"], expect=1).stderr
 
 
-def test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape(archiving):  # noqa: F811
+def test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "first", 1)
     cluster.pluck("run", "roll")
@@ -164,7 +157,7 @@ def test_a_search_by_time_goes_on_if_the_oldest_volumes_are_on_tape(archiving): 
         assert cluster.objects("list", "--archive", pair[0], "--at", sought["t"], expect=None) == [sought]
 
 
-def test_a_search_by_time_asks_the_storage_nodes_for_no_freed_page(archiving):  # noqa: F811
+def test_a_search_by_time_asks_the_storage_nodes_for_no_freed_page(archiving):
     cluster, pair = archiving(SHORT_VOLUMES)
     save(cluster, "early")
     sought = cluster.objects("list")[1]
@@ -205,7 +198,7 @@ def test_an_export_that_died_with_a_dump_awaited_resumes_from_its_files(running)
     assert triggers(exported(folder)) == [1, 2, 3, 4, 5, 6]
 
 
-def test_a_dump_that_reaches_the_archive_after_an_export_gets_its_own_file(archiving):  # noqa: F811
+def test_a_dump_that_reaches_the_archive_after_an_export_gets_its_own_file(archiving):
     cluster, pair = archiving(**PATIENT)
     resume, folder = hold_up_a_dump(cluster), cluster.root / "out"
     command = "export", "--archive", pair[0], "--run", 1, folder
@@ -218,7 +211,7 @@ def test_a_dump_that_reaches_the_archive_after_an_export_gets_its_own_file(archi
 
 
 @pytest.mark.parametrize("how", ["released", "on tape"])
-def test_a_follower_of_samples_passes_a_run_that_has_only_its_log_left(running, pluck, how):  # noqa: F811
+def test_a_follower_of_samples_passes_a_run_that_has_only_its_log_left(running, pluck, how):
     cluster = running(**SMALL)
     save(cluster, "first", 2)
     cluster.stop_run()
@@ -235,7 +228,7 @@ def test_a_follower_of_samples_passes_a_run_that_has_only_its_log_left(running, 
     assert given == [1] * 2 + [3] * 12
 
 
-def test_no_file_grows_over_an_unsaved_dump_when_earlier_volumes_return(archiving):  # noqa: F811
+def test_no_file_grows_over_an_unsaved_dump_when_earlier_volumes_return(archiving):
     cluster, pair = archiving(SHORT_VOLUMES, **PATIENT)
     folder = cluster.root / "out"
     command = "export", "--archive", pair[0], "--run", 1, folder

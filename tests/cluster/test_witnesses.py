@@ -9,6 +9,7 @@ import pytest
 
 from harness import blobs
 from harness.client import decision
+from harness.copies import destroy
 from harness.folders import back_up, put_in_place
 from harness.histories import (
     BOOKMARKS,
@@ -43,7 +44,6 @@ from harness.layout import THREE_SERVERS
 from harness.stored_cluster import install
 from harness.users import run_as_nobody
 from harness.waiting import eventually
-from test_retire import destroy
 
 # Either kind of file is enough.
 either_witness = pytest.mark.parametrize("lost", [NOTES, BOOKMARKS])

@@ -8,14 +8,12 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
-from harness.boards import Board, packet
 from harness.client import decision, window
+from harness.clocks import HOUR, alarm, save, start_on_one_clock, start_with_skews, why_missing
 from harness.layout import THREE_SERVERS
+from harness.real_links import DETECTOR
 from harness.waiting import eventually, now, sleep_until
-from test_clocks import skewed, start_with_skews
-from test_real_links import DETECTOR
 
-HOUR = 3600 * SECOND
 TAI = 37 * SECOND
 
 
@@ -23,31 +21,13 @@ def link_clock(offset_s, start_s=0):
     return [{"kind": "clock_jump", "link": 3, "start_s": start_s, "length_s": 3600, "offset_s": offset_s}]
 
 
-def save(cluster, line, seconds):
-    """The record of a decision that must be saved within this time."""
-    (outcome,) = cluster.submit(line, timeout=cluster.allow(seconds))
-    return cluster.record(outcome)
-
-
 def missing_links(record):
     return sorted({gap.link for gap in gaps(record)})
-
-
-def alarm(cluster, pattern):
-    def found():
-        return [text for text in cluster.status()["alarms"] if re.search(pattern, text)]
-
-    return eventually(found, f"an alarm like {pattern}", 15)[0]
 
 
 def clock_faults(cluster):
     findings = cluster.objects("check", expect=None)
     return " ".join(f["text"] for f in findings if f["check"] == "clocks" and f["verdict"] == "fault")
-
-
-def why_missing(cluster, key):
-    (explanation,) = cluster.objects("explain", "--key", key)
-    return explanation["missing"][0]["cause"], cluster.pluck("explain", "--key", key).stdout
 
 
 @pytest.mark.parametrize("start_s", [0, 1])
@@ -75,28 +55,6 @@ def test_a_late_link_loses_nothing_and_excluding_it_frees_those_that_wait(runnin
     (outcome,) = client.finish()
     assert [(gap.link, gap.reason) for gap in gaps(cluster.record(outcome))] == [(3, "excluded")]
     assert outcome.wait < cluster.allow(3) * SECOND
-
-
-class SettableClock:
-    """The time of day of the nodes that are started with `env`."""
-
-    def __init__(self, cluster):
-        self._file = cluster.root / "clock"
-        self.set(0)
-        self.env = {**skewed(0), "FAKETIME_TIMESTAMP_FILE": str(self._file), "FAKETIME_NO_CACHE": "1"}
-        del self.env["FAKETIME"]
-
-    def set(self, seconds):
-        draft = self._file.with_suffix(".new")
-        draft.write_text(f"{seconds:+}\n")
-        draft.replace(self._file)
-
-
-def start_on_one_clock(cluster, roles):
-    clock = SettableClock(cluster)
-    for name in cluster.nodes():
-        cluster.start(name, env=clock.env if name.split("-")[0] in roles else None)
-    return clock
 
 
 def test_a_window_that_is_open_when_the_clocks_are_set_back_gets_its_record(configured):
@@ -149,20 +107,6 @@ def test_one_of_two_readout_hosts_with_a_wrong_clock_costs_only_its_own_links(co
     assert "readout-1" in alarm(cluster, r"10\.\d s ahead" if seconds > 0 else r"(3599|3600)\.\d s behind")
     assert why_missing(cluster, "both")[0] == "wrong_clock"
     cluster.stop_run()
-
-
-@pytest.fixture
-def hardware(cleanup):
-    """Starts and returns a board for each readout node. They go by this process's clock and an offset."""
-
-    def start(cluster, offset=0):
-        def board(readout):
-            links, lead = cluster.layout.links_of_readout(readout), offset // DETECTOR.sample_period_ns
-            return Board(cluster, lambda first: [packet(link, first + lead) for link in links], readout)
-
-        return [cleanup.enter_context(board(readout)) for readout in range(cluster.layout.readouts)]
-
-    return start
 
 
 def test_links_on_tai_are_named_with_their_offset(running, hardware):

@@ -7,6 +7,7 @@ import os
 import shutil
 from urllib.parse import quote, urlencode, urlsplit
 
+import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -88,3 +89,10 @@ class Browser(webdriver.Chrome):
 
     def script_errors(self):
         return [entry["message"] for entry in self.get_log("browser") if entry["source"] not in HARMLESS]
+
+
+@pytest.fixture
+def browser():
+    with Browser() as opened:
+        yield opened
+        assert opened.script_errors() == []
