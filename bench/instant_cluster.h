@@ -1,21 +1,16 @@
 #pragma once
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <boost/asio/use_future.hpp>
 #include <map>
 #include <random>
-#include <thread>
 
 #include "blob/blob_store.h"
 #include "net/register.h"
-#include "net/world.h"
+#include "turn_threads.h"
 
 namespace pluck {
 
-/// What a leader has round it, in simulated time: disks and an etcd that cost no processor time, and a
-/// network that only notes what is sent.
-class InstantCluster final : public World, public BlobStore, public Register {
+/// What a leader has round it, in simulated time: disks and an etcd that cost no processor time.
+class InstantCluster final : public TurnWorld, public BlobStore, public Register {
  public:
   /// The means. Each call takes between half and one and a half times as long.
   struct Delays {
@@ -28,19 +23,8 @@ class InstantCluster final : public World, public BlobStore, public Register {
     uint64_t swaps = 0;
   };
 
-  explicit InstantCluster(Delays delays) : delays_(delays) {}
-
-  Instant now() const override { return now_; }
-  DetectorTime clock() const override { return DetectorTime{now_.time_since_epoch()}; }
-  uint64_t random() override { return ++serial_; }
-  void keep_open(Peer /*dialled*/) override {}
-  bool is_open(Peer /*peer*/) const override { return true; }
-  void close(Peer /*peer*/) override {}
-  void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> /*payload*/) override {
-    sent_.emplace_back(peer, Message{kind, std::move(body)});
-  }
-  size_t queued_bytes(Peer /*peer*/) const override { return 0; }
-  void offload(Worker /*worker*/, const std::function<void()>& work) override { offloaded_.push_back(work); }
+  explicit InstantCluster(Delays delays)
+      : TurnWorld(std::make_shared<Turns>(), "sequencer"), delays_(delays) {}
 
   bool owns(Peer /*peer*/) const override { return false; }
   bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
@@ -79,22 +63,11 @@ class InstantCluster final : public World, public BlobStore, public Register {
   const Counts& counts() const { return counts_; }
   Counts take_counts() { return std::exchange(counts_, {}); }
   BlobRef new_blob() { return {.id = {1, ++serial_}, .size = 1}; }
-  void after(Duration wait, std::function<void()> event) { events_.emplace(now_ + wait, std::move(event)); }
-  std::vector<std::pair<Peer, Message>> take_sent() { return std::exchange(sent_, {}); }
-
-  /// This thread does not sleep meanwhile: like a busy leader, it keeps its core and its cache.
-  void do_offloaded_work() {
-    for (const std::function<void()>& work : std::exchange(offloaded_, {})) {
-      const std::future<void> done = boost::asio::post(worker_, boost::asio::use_future(work));
-      while (done.wait_for(0s) != std::future_status::ready) {
-        std::this_thread::yield();
-      }
-    }
-  }
+  void after(Duration wait, std::function<void()> event) { events_.emplace(now() + wait, std::move(event)); }
 
   void advance(Duration time) {
-    now_ += time;
-    while (!events_.empty() && events_.begin()->first <= now_) {
+    turns().now += time;
+    while (!events_.empty() && events_.begin()->first <= now()) {
       events_.extract(events_.begin()).mapped()();
     }
   }
@@ -106,13 +79,9 @@ class InstantCluster final : public World, public BlobStore, public Register {
 
   Delays delays_;
   std::mt19937_64 jitter_{std::mt19937_64::default_seed};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  Instant now_{std::chrono::days{20'000}};
   uint64_t serial_ = 0;
   Counts counts_;
   std::multimap<Instant, std::function<void()>> events_;
-  std::vector<std::pair<Peer, Message>> sent_;
-  std::vector<std::function<void()>> offloaded_;
-  boost::asio::thread_pool worker_{1};
 };
 
 }  // namespace pluck

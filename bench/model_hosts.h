@@ -21,9 +21,9 @@ class ModelHosts {
         bytes_per_second_(bytes_per_second),
         free_at_(config.nodes_of(Role::readout).size()) {}
 
-  /// While it is lost, the first host answers nothing.
-  void lose_first_host(bool is_lost) { is_first_lost_ = is_lost; }
-  bool is_lost(uint32_t host) const { return is_first_lost_ && host == 0; }
+  /// From now on the first so many hosts answer nothing, and the others do.
+  void lose_first_hosts(uint32_t count) { lost_ = count; }
+  bool is_lost(uint32_t host) const { return host < lost_; }
 
   /// The packs have a size if they are to be stored, and no names.
   Outcome build(const Job& job, Instant now) {
@@ -63,7 +63,7 @@ class ModelHosts {
   const Config& config_;
   double bytes_per_second_;
   std::vector<Instant> free_at_;
-  bool is_first_lost_ = false;
+  uint32_t lost_ = 0;
 };
 
 }  // namespace pluck

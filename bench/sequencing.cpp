@@ -1,18 +1,19 @@
-// Measures the leader's sequencing thread alone, in processor time for each trigger of `mixed` on `wide`, or
+// Measures the processor time that each of the leader's threads takes for a trigger of `mixed` on `wide`, or
 // of overlapping windows on a hot region. Time is simulated and there are no sockets, so other work on the
-// machine disturbs the figure little. With modelled hosts it shows what the leader admits on striped `full`.
+// machine disturbs the figures little. With modelled hosts it shows what the leader admits on striped `full`.
 #include <CLI/CLI.hpp>
-#include <ctime>
 #include <random>
 
 #include "bench/traffic.h"
 #include "config/load.h"
 #include "config/profiles.h"
 #include "core/heap.h"
+#include "format/pace_messages.h"
 #include "instant_cluster.h"
 #include "model_hosts.h"
 #include "striped_config.h"
 #include "trigger/commit/late_witnesses.h"
+#include "trigger/porter/reception.h"
 #include "trigger/sequencer/leader.h"
 #include "trigger/shard/shard_seats.h"
 
@@ -21,14 +22,7 @@ namespace {
 
 constexpr Duration tick = 250us;
 constexpr Duration job_time = 10ms;
-/// They take turns, so each sends a batch every millisecond.
-constexpr uint32_t clients = 4;
-
-Duration thread_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
-}
+constexpr Duration least_batch_interval = 1ms;
 
 /// A client's next decision, if it has one.
 using Source = std::function<std::optional<Arrival>()>;
@@ -39,6 +33,7 @@ struct HotRegion {
   double spread = 1;  ///< The ratio of the longest window to the shortest.
   uint32_t modules = 5;
   uint32_t chosen = 5;
+  double late_s = 0;  ///< Each window ends up to this long before it is sent.
 
   Source source(const TrafficSpec& spec, DetectorTime origin, Slice slice) const {
     return [*this, spec, origin, number = uint64_t{slice.index}, slice,
@@ -51,7 +46,8 @@ struct HotRegion {
       }
       const double length_s = std::uniform_real_distribution(window_s / spread, window_s)(random);
       number += slice.count;
-      return Arrival{end, {}, {std::to_string(number), end, from_seconds(length_s), 0ns, "hot", listed}};
+      const DetectorTime t = end - from_seconds(late_s * std::uniform_real_distribution()(random));
+      return Arrival{end, {}, {std::to_string(number), t, from_seconds(length_s), 0ns, "hot", listed}};
     };
   }
 };
@@ -64,26 +60,43 @@ struct Peak {
   void end_tenth(uint64_t count) { most = std::max(most, count - std::exchange(before, count)); }
 };
 
-class Rig {
+struct Setup {
+  uint32_t clients = 4;
+  uint32_t shard_threads = 0;
+  double host_mb_s = 0;
+  InstantCluster::Delays delays;
+  size_t excess = 0;
+  uint32_t lost_hosts = 0;
+  double outage_s = 3600;
+};
+
+class Rig final : public Machine {
  public:
-  Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays, size_t excess)
-      : cluster_(delays),
+  Rig(const Config& config, const Setup& setup)
+      : cluster_(setup.delays),
+        reception_(cluster_, config, *this,
+                   [this](Peer peer, std::shared_ptr<InboxItem> item) {
+                     leader_.inbox().add(peer, std::move(item));
+                     return true;
+                   }),
         builders_(cluster_, config),
-        seats_(cluster_, config, builders_, 0, {}),
+        seats_(cluster_, config, builders_, setup.shard_threads, [] { return Duration{}; }),
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
-        leader_({cluster_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
+        leader_({reception_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
                  config.nodes_of(Role::trigger).front(), archive_},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
-        excess_(excess) {
-    if (host_bytes_per_second > 0) {
-      hosts_.emplace(config, host_bytes_per_second);
+        setup_(setup),
+        clients_(setup.clients) {
+    cluster_.start(*this);
+    if (setup.host_mb_s > 0) {
+      hosts_.emplace(config, 1e6 * setup.host_mb_s);
     }
     while (!leader_.is_serving()) {
       run_tick();
     }
-    for (uint32_t client = 0; client < clients; ++client) {
+    for (uint32_t client = 0; client < setup.clients; ++client) {
       deliver(client, message_of(Hello{.client = client}));
     }
     deliver(0, message_of(Command{.action = StartRun{RunNumber{1}}}));
@@ -92,19 +105,43 @@ class Rig {
     }
   }
 
-  void play(const TrafficSpec& spec, const HotRegion& hot, std::optional<Duration> outage) {
-    if (outage) {
-      cluster_.after(1s, [this] { hosts_.value().lose_first_host(true); });
-      cluster_.after(1s + *outage, [this] { hosts_.value().lose_first_host(false); });
+  bool on_message(Peer peer, const Message& message) override {
+    if (message.kind == Submit::kind) {
+      reception_.hand_over(peer);
+    }
+    if (peer >= first_accepted_peer) {
+      return leader_.on_client_message(peer, message);
+    }
+    return dispatch<BuilderState>(message,
+                                  [&](BuilderState state) {
+                                    builders_.on_state(index_of(peer, builders_.nodes()).value(),
+                                                       std::move(state));
+                                  }) ||
+           seats_.on_message(peer, message);
+  }
+
+  Instant step() override {
+    cluster_.advance(0ns);
+    builders_.step();
+    const Instant due = leader_.step();
+    reception_.end_step(leader_.inbox().settings_for_porters());
+    return std::min(due, cluster_.now() + tick);
+  }
+
+  void play(const TrafficSpec& spec, const HotRegion& hot) {
+    if (setup_.lost_hosts > 0) {
+      cluster_.after(1s, [this] { hosts_.value().lose_first_hosts(setup_.lost_hosts); });
+      cluster_.after(1s + from_seconds(setup_.outage_s), [this] { hosts_.value().lose_first_hosts(0); });
     }
     start_ = cluster_.now();
-    std::vector<Source> slices;
-    for (Slice slice{0, clients}; slice.index < clients; ++slice.index) {
+    for (Slice slice{0, setup_.clients}; slice.index < slice.count; ++slice.index) {
+      Client& client = clients_[slice.index];
       const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), slice);
-      slices.push_back(hot.window_s > 0 ? hot.source(spec, cluster_.clock(), slice)
-                                        : std::bind_front(&Traffic::next, traffic));
+      client.source = hot.window_s > 0 ? hot.source(spec, cluster_.clock(), slice)
+                                       : std::bind_front(&Traffic::next, traffic);
+      client.next = client.source();
     }
-    busy_ = longest_ = {};
+    turns_.costs.clear();
     keep_bytes_ = 0;
     cluster_.take_counts();
     Peak records_peak;
@@ -112,9 +149,11 @@ class Rig {
     Peak log_peak;
     Peak keeps_peak;
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
-      const Submit batch = batch_of(slices[turn % clients]);
-      deliver(turn % clients, message_of(batch));
-      deliver_excess(turn % clients, batch);
+      for (uint32_t client = 0; client < setup_.clients; ++client) {
+        if ((turn + client) % (clients_[client].interval / tick) == 0) {
+          submit(client);
+        }
+      }
       run_tick();
       if ((turn + 1) % (100ms / tick) == 0) {
         records_peak.end_tenth(saved_);
@@ -125,17 +164,32 @@ class Rig {
     }
     const InstantCluster::Counts log = cluster_.take_counts();
     const uint64_t records = std::max<uint64_t>(saved_, 1);
-    fmt::print("{} offered, {} saved, {} ns of the thread and {} bytes of log for each; longest step {} us\n",
-               offered_, saved_, busy_.count() / records, log.page_bytes / records, longest_ / 1us);
+    fmt::print("{} offered, {} saved, {} bytes of log for each\n", offered_, saved_,
+               log.page_bytes / records);
     fmt::print("{} jobs; {} refused, the last at {:.2f} s; longest wait {:.3f} s\n", jobs_, refused_,
                seconds(last_refusal_), seconds(longest_wait_));
     fmt::print("{} pages, {} swaps and {} bytes of Keeps; mean wait {:.1f} ms\n", log.pages, log.swaps,
                keep_bytes_, 1e3 * seconds(total_wait_) / static_cast<double>(records));
     fmt::print("the most in 0.1 s: {} records, {} jobs, {} bytes of log and {} of Keeps\n", records_peak.most,
                jobs_peak.most, log_peak.most, keeps_peak.most);
+    for (const auto& [name, cost] : turns_.costs) {
+      fmt::print("{}: {} ns for each on {} threads; longest turn {} us\n", name, cost.busy.count() / records,
+                 cost.threads.size(), cost.longest / 1us);
+    }
   }
 
  private:
+  struct JobReport {
+    TurnWorld* world;
+    Peer peer;
+    Message message;
+  };
+  struct Client {
+    Source source;
+    std::optional<Arrival> next;
+    Duration interval = least_batch_interval;
+  };
+
   template <class Body>
   static Message message_of(const Body& body) {
     return {Body::kind, encode(body)};
@@ -143,7 +197,7 @@ class Rig {
 
   void deliver_excess(uint32_t client, const Submit& batch) {
     Excess excess;
-    for (size_t left = excess_ * batch.submissions.size(); left > 0; --left) {
+    for (size_t left = setup_.excess * batch.submissions.size(); left > 0; --left) {
       const auto trace = static_cast<uint32_t>(cluster_.random() * 0x9E3779B1);
       excess.traces.push_back({batch.submissions[left % batch.submissions.size()].decision.t, trace});
       if (left == 1 || excess.traces.size() == max_submit_decisions) {
@@ -152,66 +206,60 @@ class Rig {
     }
   }
 
-  Submit batch_of(Source& source) {
-    Submit submit;
-    for (DetectorTime send;
-         send < cluster_.clock() - tick && submit.submissions.size() < max_submit_decisions;) {
-      std::optional<Arrival> arrival = source();
-      if (!arrival) {
-        break;
+  void submit(uint32_t number) {
+    Client& client = clients_[number];
+    const auto is_due = [&] { return client.next && client.next->send <= cluster_.clock(); };
+    while (is_due()) {
+      Submit batch;
+      for (; is_due() && batch.submissions.size() < max_submit_decisions; client.next = client.source()) {
+        batch.submissions.push_back({offered_++, std::move(client.next.value().decision)});
+        sent_at_.push_back(cluster_.now());
       }
-      send = arrival->send;
-      submit.submissions.push_back({offered_++, std::move(arrival->decision)});
-      sent_at_.push_back(cluster_.now());
+      deliver(number, message_of(batch));
+      deliver_excess(number, batch);
     }
-    return submit;
-  }
-
-  template <class Work>
-  [[gnu::noinline]] void timed(Work work) {
-    const Duration before = thread_time();
-    work();
-    const Duration taken = thread_time() - before;
-    busy_ += taken;
-    longest_ = std::max(longest_, taken);
   }
 
   void deliver(uint32_t client, const Message& message) {
-    timed([&] { PLUCK_CHECK(leader_.on_client_message(first_accepted_peer + client, message)); });
+    const Peer peer = first_accepted_peer + client;
+    const auto adopted = turns_.adopted.find(peer);
+    (adopted == turns_.adopted.end() ? cluster_ : *adopted->second).deliver(peer, message);
   }
 
   void run_tick() {
-    bool more_is_due = false;
-    const auto step = [&] { more_is_due = leader_.step() <= cluster_.now(); };
-    timed([&] {
-      cluster_.advance(tick);
-      builders_.step();
-      step();
-    });
-    while (more_is_due) {
-      timed(step);
+    turns_.now += tick;
+    while (!reports_.empty() && reports_.begin()->first <= turns_.now) {
+      const JobReport report = std::move(reports_.extract(reports_.begin()).mapped());
+      report.world->deliver(report.peer, report.message);
     }
-    cluster_.do_offloaded_work();
-    for (const auto& [peer, message] : cluster_.take_sent()) {
+    cluster_.take_turns();
+    for (TurnWorld* world : turns_.worlds) {
+      answer_all(*world);
+    }
+  }
+
+  void answer_all(TurnWorld& world) {
+    for (const auto& [peer, message] : world.take_sent()) {
       keep_bytes_ += message.kind == Keep::kind ? message.body.size() : 0;
-      dispatch<AskBuilder, Job, Keep, Answers>(message, [&](const auto& body) {
+      dispatch<AskBuilder, Job, Keep, Answers, BatchPace>(message, [&](const auto& body) {
         if (!is_lost(peer)) {
-          answer(peer, body);
+          answer(world, peer, body);
         }
       });
     }
   }
 
   bool is_lost(Peer peer) const {
-    return hosts_ && hosts_->is_lost(0) &&
-           (peer == peer_of(builders_.nodes().front()) ||
-            peer == peer_of(config_.nodes_of(Role::readout).front()));
+    return hosts_ && peer < first_accepted_peer && hosts_->is_lost(config_.node(dialled_node(peer)).index);
   }
 
-  void answer(Peer peer, AskBuilder /*ask*/) {
-    builders_.on_state(index_of(peer, builders_.nodes()).value(), {.can_store = true});
+  static void answer(TurnWorld& world, Peer peer, const AskBuilder& /*ask*/) {
+    world.deliver(peer, message_of(BuilderState{.can_store = true}));
   }
-  void answer(Peer peer, const Job& job) {
+  void answer(TurnWorld& /*world*/, Peer peer, BatchPace pace) {
+    clients_[peer - first_accepted_peer].interval = std::max(pace.interval, least_batch_interval);
+  }
+  void answer(TurnWorld& world, Peer peer, const Job& job) {
     ++jobs_;
     auto [done, at] =
         hosts_ ? hosts_->build(job, cluster_.now())
@@ -220,13 +268,12 @@ class Rig {
     for (Part& part : done.parts) {
       part.pack.blob.id = cluster_.new_blob().id;
     }
-    cluster_.after(at - cluster_.now() + job_time,
-                   [this, peer, report = message_of(done)] { seats_.on_message(peer, report); });
+    reports_.emplace(at + job_time, JobReport{&world, peer, message_of(done)});
   }
-  void answer(Peer peer, const Keep& keep) {
-    seats_.on_message(peer, message_of(Kept{keep.epoch, keep.serial, keep.through, cluster_.clock()}));
+  void answer(TurnWorld& world, Peer peer, const Keep& keep) {
+    world.deliver(peer, message_of(Kept{keep.epoch, keep.serial, keep.through, cluster_.clock()}));
   }
-  void answer(Peer /*peer*/, const Answers& answers) {
+  void answer(TurnWorld& /*world*/, Peer /*peer*/, const Answers& answers) {
     saved_ += answers.saved.size();
     for (const SavedAnswer& saved : answers.saved) {
       longest_wait_ = std::max(longest_wait_, cluster_.now() - sent_at_[saved.tag]);
@@ -239,6 +286,8 @@ class Rig {
   }
 
   InstantCluster cluster_;
+  Turns& turns_ = cluster_.turns();
+  Reception reception_;
   BuilderWatch builders_;
   ShardSeats seats_;
   NoteWatch notes_;
@@ -246,7 +295,9 @@ class Rig {
   PageArchive archive_;
   Leader leader_;
   const Config& config_;
-  size_t excess_;
+  Setup setup_;
+  std::vector<Client> clients_;
+  std::multimap<Instant, JobReport> reports_;  ///< By when they come.
   std::optional<ModelHosts> hosts_;
   Instant start_;
   std::vector<Instant> sent_at_;  ///< By tag.
@@ -256,8 +307,6 @@ class Rig {
   uint64_t keep_bytes_ = 0;
   uint64_t jobs_ = 0;
   uint64_t refused_ = 0;
-  Duration busy_{};
-  Duration longest_{};
   uint64_t offered_ = 0;
   uint64_t saved_ = 0;
 };
@@ -268,7 +317,7 @@ class Rig {
 int main(int count, char** arguments) {
   pluck::TrafficSpec spec{.seed = std::random_device{}(), .rate_hz = 600'000};
   double seconds = 5;
-  CLI::App app("Measures the leader's sequencing thread alone");
+  CLI::App app("Measures the leader's threads alone");
   app.option_defaults()->always_capture_default();
   app.add_option("--rate", spec.rate_hz)->check(CLI::PositiveNumber);
   app.add_option("--seconds", seconds)->check(CLI::PositiveNumber);
@@ -277,26 +326,47 @@ int main(int count, char** arguments) {
   app.add_option("--window", hot.window_s, "Seconds. With it the traffic is a hot region, sampled at 640 ns");
   app.add_option("--spread", hot.spread, "The windows are up to this many times shorter")
       ->check(CLI::Range(1.0, 1e9));
-  app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 150));
+  app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 600));
   app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
+  app.add_option("--late-spread", hot.late_s, "Seconds. The windows are sent up to this late")
+      ->check(CLI::NonNegativeNumber);
   std::string mix = "mixed";
   app.add_option("--mix", mix)->check(CLI::IsMember(pluck::mix_names));
-  double host_mb_s = 0;
+  pluck::Setup setup;
+  app.add_option("--clients", setup.clients)->check(CLI::Range(1, 4096));
+  app.add_option("--shards", setup.shard_threads, "Threads. With none the one shard is the sequencer's")
+      ->check(CLI::Range(0U, pluck::most_shards));
   CLI::Option* hosts =
-      app.add_option("--host-speed", host_mb_s, "MB/s. With it the cluster is striped `full`");
+      app.add_option("--host-speed", setup.host_mb_s, "MB/s. With it the cluster is striped `full`");
   hosts->check(CLI::PositiveNumber);
   uint32_t host_count = 150;
-  app.add_option("--hosts", host_count)->check(CLI::Range(10, 150))->needs(hosts);
-  bool loses_a_host = false;
-  CLI::Option* loss = app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
-  double outage_s = 3600;
-  app.add_option("--outage", outage_s, "Seconds until it is back")->check(CLI::PositiveNumber)->needs(loss);
-  pluck::InstantCluster::Delays delays;
-  app.add_option("--store-ms", delays.store_ms, "The mean time to store a page")->check(CLI::PositiveNumber);
-  app.add_option("--swap-ms", delays.swap_ms, "The mean time of a swap in etcd")->check(CLI::PositiveNumber);
-  size_t excess = 0;
-  app.add_option("--excess", excess, "Decisions beyond the credit, for each one within it");
+  app.add_option("--hosts", host_count)->check(CLI::Range(10, 600))->needs(hosts);
+  uint32_t modules_per_host = 1;
+  app.add_option("--modules-per-host", modules_per_host)->check(CLI::Range(1, 20))->needs(hosts);
+  CLI::Option* loss =
+      app.add_option("--lose-hosts", setup.lost_hosts, "So many neighbours die after a second");
+  app.add_option("--outage", setup.outage_s, "Seconds until they are back")
+      ->check(CLI::PositiveNumber)
+      ->needs(loss);
+  app.add_option("--store-ms", setup.delays.store_ms, "The mean time to store a page")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--swap-ms", setup.delays.swap_ms, "The mean time of a swap in etcd")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--excess", setup.excess, "Decisions beyond the credit, for each one within it");
+  app.add_flag_callback(
+         "--array",
+         [&] {
+           host_count = 200;
+           modules_per_host = 3;
+           setup.shard_threads = 4;
+           setup.host_mb_s = 1e6;
+         },
+         "600 modules on 200 hosts that keep up, with four shards. A rack is 20 hosts")
+      ->trigger_on_parse();
   CLI11_PARSE(app, count, arguments);
+  if (setup.lost_hosts > 0 && setup.host_mb_s == 0) {
+    return app.exit(CLI::RequiresError("--lose-hosts", "--host-speed or --array"));
+  }
   spec.mix = static_cast<pluck::Mix>(std::ranges::find(pluck::mix_names, mix) - pluck::mix_names.begin());
   spec.length = pluck::from_seconds(seconds);
   pluck::set_up_heap(pluck::Role::trigger);
@@ -304,9 +374,8 @@ int main(int count, char** arguments) {
   if (hot.window_s > 0) {
     profile.detector.sample_period = std::chrono::nanoseconds{640};
   }
-  const pluck::Config config = host_mb_s > 0
-                                   ? pluck::striped_config(host_count)
+  const pluck::Config config = setup.host_mb_s > 0
+                                   ? pluck::striped_config(host_count, 0, modules_per_host)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
-  pluck::Rig(config, 1e6 * host_mb_s, delays, excess)
-      .play(spec, hot, loses_a_host ? std::optional(pluck::from_seconds(outage_s)) : std::nullopt);
+  pluck::Rig(config, setup).play(spec, hot);
 }

@@ -5,12 +5,13 @@
 
 namespace pluck {
 
-/// `full`, striped, with as many modules as readout hosts. Each of those has a builder and a storage node
-/// too, unless there are `apart` of each on machines of their own.
-inline Config striped_config(uint32_t hosts, uint32_t apart = 0) {
+/// `full`, striped, with so many modules for each readout host. Each of those has a builder and a storage
+/// node too, unless there are `apart` of each on machines of their own.
+inline Config striped_config(uint32_t hosts, uint32_t apart = 0, uint32_t modules_per_host = 1) {
   Profile profile = *find_profile("wide");
   profile.detector = find_profile("full")->detector;
-  profile.detector.modules = profile.readouts = hosts;
+  profile.readouts = hosts;
+  profile.detector.modules = hosts * modules_per_host;
   Config config = parse_config(config_text(profile), "pluck.toml").value();
   config.buffer = 10s;
   config.hold = 3s;
