@@ -23,7 +23,7 @@ from harness.archivers import (
 from harness.archives import archive, blobs_in, folders, logged_packs, manifest, volumes
 from harness.client import decision
 from harness.dumps import PATIENT
-from harness.freeing import wait_until_freed
+from harness.freeing import files_to_be_freed, wait_until_freed, wait_until_gone
 from harness.histories import GOSSIP_S, SMALL, release, save
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
@@ -248,10 +248,11 @@ def test_a_page_that_returns_after_its_loss_was_accepted_gives_its_record_back(r
     lost = blobs.page_with(cluster, "key1")
     files = {blob.places[0][0] for blob in (lost, *blobs.packs(cluster, 1))}
     backup = {file: file.read_bytes() for file in files}
+    freed = files_to_be_freed(cluster, [lost], "key")
     lost.destroy()
     cluster.up()
     archive(cluster, pair := folders(cluster), "--accept-losses")
-    eventually(lambda: not any(file.exists() for file in files), "the run to be freed")
+    wait_until_gone(freed)
     with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
     eventually(lambda: min(blobs.pages(cluster)) >= lost.page, "the archived pages to go again")
     assert min(blobs.pages(cluster)) == lost.page
@@ -305,12 +306,13 @@ def assert_return_gives_records_back(cluster, pair, records, lost, order, expect
     """The cluster is down. The runs are archived without those pages, and again with them, in that order."""
     files = {blob.places[0][0] for blob in (*lost, *blobs.packs(cluster, 1), *blobs.packs(cluster, 2))}
     backup = {file: file.read_bytes() for file in files}
+    freed = files_to_be_freed(cluster, lost, "late")
     for page in lost:
         page.destroy()
     cluster.up()
     for run in sorted(order, reverse=True):
         archive(cluster, pair, "--accept-losses", run=run)
-    eventually(lambda: not any(file.exists() for file in files), "the runs to be freed")
+    wait_until_gone(freed)
     with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
     for run in order:
         time.sleep(GOSSIP_S)
@@ -336,13 +338,19 @@ def test_pages_of_a_roll_that_return_give_both_runs_their_records_back(running, 
     assert_return_gives_records_back(cluster, pair, records, lost, order)
 
 
-def test_so_do_those_from_before_a_roll_with_which_the_next_runs_volume_begins(running):
+@pytest.mark.parametrize("apart", [False, True], ids=["among others", "in a file of their own"])
+def test_so_do_those_from_before_a_roll_with_which_the_next_runs_volume_begins(running, apart):
     """If no page of the run before is left, they all pass for idle ones."""
     cluster = running(**SMALL)
     save(cluster, "lost", 12)
     cluster.pluck("run", "roll")
     eventually(lambda: cluster.objects("runs")[0]["phase"] == "stopped", "run 1 to stop")
+    if apart:
+        restart = cluster.kill("storage-0")
     last = max(blobs.pages(cluster))
+    if apart:
+        restart()  # Each process begins a file.
+        cluster.wait_until_healthy()
     save(cluster, "late", 6)
     cluster.stop_run()
     records = {run: cluster.objects("get", "--run", run, "--from", 1) for run in (1, 2)}

@@ -14,7 +14,7 @@ from harness.archivers import (
 from harness.archives import archive, finished_volumes, folders
 from harness.client import decision
 from harness.folders import back_up
-from harness.freeing import wait_until_freed
+from harness.freeing import files_to_be_freed, wait_until_freed, wait_until_gone
 from harness.histories import (
     SMALL,
     STORAGE,
@@ -80,10 +80,11 @@ def test_a_page_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade
         lost = blobs.page_with(cluster, "key1")
         files = {blob.places[0][0] for blob in (lost, *blobs.packs(cluster, 1))}
         backup = {file: file.read_bytes() for file in files}
+        freed = files_to_be_freed(cluster, [lost], "key")
         lost.destroy()
         cluster.up()
         archive(cluster, pair := folders(cluster), "--accept-losses")
-        eventually(lambda: not any(file.exists() for file in files), "the run to be freed")
+        wait_until_gone(freed)
         cluster.down()
     cluster.up()
     with_storage_down(cluster, lambda file: file.write_bytes(backup[file]), files)
