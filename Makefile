@@ -3,18 +3,21 @@ BUILD ?= build
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
-# Which cluster tests to run, by their marks. By default all.
-MARKED ?= smoke or not smoke
+# What `make test` runs. There is also `smoke`, a few of the tests of clusters.
+SUITES ?= programs clusters timed heavy
 JOBS ?= $(shell scripts/jobs 1 1500)
-CLUSTER_JOBS ?= $(shell scripts/jobs 1 3000 16)
+CLUSTER_JOBS ?= $(shell scripts/jobs 1 3000 20)
+TIMED_JOBS ?= $(shell scripts/jobs 2 3000 16)
 HEAVY_JOBS ?= $(shell scripts/jobs 5 8000)
 # Debian's, which sees Debian's packages, whatever comes first in PATH.
 PYTHON = /usr/bin/python3
 CLUSTER_TESTS = PLUCK_BINARY="$(abspath $(BUILD))/pluck" $(PYTHON) -m pytest tests/cluster $(PYTEST_FLAGS)
-# The exit status of pytest when nothing was chosen.
-NO_TESTS = 5
+# CTest starts the longest first, if it knows them. So that goes from each checkout to the next.
+COSTS = $(BUILD)/Testing/Temporary/CTestCostData.txt
+KEPT_COSTS = $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/pluck-tests/costs-$(notdir $(BUILD)).txt
 
 .PHONY: build configure all python package demo live-demo test fuzz lint format clean
+.PHONY: suite-programs suite-clusters suite-timed suite-heavy suite-smoke
 .NOTPARALLEL:
 
 build: configure
@@ -41,16 +44,31 @@ live-demo: build
 	@scripts/live-demo $(BUILD)/pluck $(BASE_PORT)
 
 all: configure
-	cmake --build $(BUILD) --parallel $(JOBS)
+	cmake --build $(BUILD) --parallel $(JOBS) -- -k 20
 
 # The build's output is flushed first, or its write-back would hold up the syncs of the first tests.
 test: all
 	@scripts/install-packages python package test
 	@scripts/build-release >/dev/null
 	@sync --file-system $(BUILD)
+	@$(MAKE) --no-print-directory --keep-going $(addprefix suite-,$(SUITES))
+
+suite-programs:
+	@install -D -m 644 "$(KEPT_COSTS)" $(COSTS) 2>/dev/null || true
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m '($(MARKED)) and not heavy'
-	$(CLUSTER_TESTS) -n $(HEAVY_JOBS) -m '($(MARKED)) and heavy' || [ $$? = $(NO_TESTS) ]
+	@install -D -m 644 $(COSTS) "$(KEPT_COSTS)" 2>/dev/null || true
+
+suite-clusters:
+	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m 'not timed and not heavy'
+
+suite-timed:
+	$(CLUSTER_TESTS) -n $(TIMED_JOBS) --own-cores -m 'timed and not heavy'
+
+suite-heavy:
+	$(CLUSTER_TESTS) -n $(HEAVY_JOBS) -m heavy
+
+suite-smoke:
+	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m smoke
 
 fuzz:
 	@scripts/install-packages build fuzz

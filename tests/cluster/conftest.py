@@ -8,7 +8,8 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 pytest_plugins = [
-    f"harness.{name}" for name in ("fixtures", "archivers", "clocks", "fillers", "library", "web")
+    f"harness.{name}"
+    for name in ("fixtures", "schedule", "scratch", "archivers", "clocks", "fillers", "library", "web")
 ]
 
 # With it, pytest works out the whole difference of what a failed assertion compared, which can take hours.
