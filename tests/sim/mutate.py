@@ -16,6 +16,7 @@ from pathlib import Path
 
 from mutator.build import Build
 from mutator.hunt import CHECKER, Catch, Hunt
+from mutator.memory import Memory
 from mutator.table import Mutation, read_mutations, rules_without
 
 
@@ -72,6 +73,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--name", action="store_true", help="where `caught_by` fails, find another")
     parser.add_argument("--quotes", action="store_true", help="only check the entries, and build nothing")
+    parser.add_argument(
+        "--remember", action="store_true", help="skip those that the very same program has caught before"
+    )
     arguments = parser.parse_args()
 
     table = read_mutations()
@@ -84,13 +88,19 @@ def main() -> int:
     mutations.sort(key=lambda m: not m.file.endswith(".h"))  # Those of headers take longest to build.
     programs = {program for m in mutations for program in programs_for(m, arguments.name)}
     build = Build(arguments.build.resolve(), programs)
+    memory = Memory(build.folder, programs) if arguments.remember and not arguments.name else None
     writing = threading.Lock()
 
     def complaint_about(mutation: Mutation) -> str | None:
-        started = time.monotonic()
+        started, program = time.monotonic(), programs_for(mutation, arguments.name)[0]
+        if memory and memory.was_caught(mutation, program):
+            print(f"{mutation}: caught before, by the same {program}", flush=True)
+            return None
         try:
             catch = find_catch(mutation, build, arguments.name)
             verdict = f"caught by {catch.case}" if catch else "SURVIVED"
+            if catch and memory:
+                memory.note_caught(mutation, program)
             if catch and arguments.name:
                 with writing:
                     mutation.write_catcher(catch.catcher)
