@@ -36,7 +36,7 @@ choice of a node, by writers and by repair. If all storage nodes are in one rack
 |---|---|
 | Normal | A writer sends both copies at once, and leaves at most 24 MiB unacknowledged at a node. Pages have their own queues, files and threads. |
 | Bulk packs | They have connections of their own. While a builder has other packs to write to other hosts, it paces the bulk ones, and lets only about 2 MiB of them queue at its port, or as much as the others do. |
-| A page's third copy | It is sent once the first two are synced. Only the first page of a cold start and those round a clean end wait for it, for 1 s at most. |
+| A page's third copy | It is sent with the first two, or once those are synced if the page has over 64 KiB. Only the first page of a cold start and those round a clean end wait for it, for 1 s at most. |
 | A copy is late | After 15 ms plus twice the usual delay, a third node gets the blob, if there are several hosts. Such copies add a tenth at most to a writer's bytes. A partner that was late is the last choice for 16 times its delay, up to 8 s. |
 | A node is very slow, frozen or cut off | After 150 ms plus three times the usual delay, a third node gets the blob in any case. The slow node gets nothing more until it answers. |
 | A node is dead, full or failing | Another takes the copy at once. With no other node, or none on a second host, the write waits. |
@@ -64,7 +64,7 @@ They lie in `blobs/` in the node's folder.
 | `scrub-at-*` | No data. Its name says where the scrub goes on after a restart. |
 | `ballast-*` | No data. They hold 2.75 MiB, 33 inodes and the room of unsaved triggers, for when something else fills the filesystem. They then become segments, which may end in zeros. |
 
-A node syncs packs at most every 10 ms, or for every 4 MiB if that is sooner, since a sync costs more processor time than
+A node syncs packs at most every 2 to 10 ms, as its disk is quick or slow, or for every 4 MiB if that is sooner, since a sync costs more processor time than
 the bytes do. A pack that comes alone, a page and a repaired copy do not wait.
 
 A **segment** only grows, by whole 4 KiB blocks, to about 128 MiB or 8,192 blobs. It is finished sooner after a minute

@@ -36,7 +36,7 @@ overlap are joined, and so are neighbours until at most 32 groups are left. A ho
 Each group has its own queues and admission, so a slow or dead host delays only its own group.
 
 Every 10 ms, or 2 ms with one readout host, all groups hand out a job for each class that has work. An idle group sends its first at once.
-Between hosts, a job with under 256 KiB for each waits for as many ticks as the group's jobs take, and four at most. So hosts that are short of time get fewer jobs.
+Between hosts, a job with under 256 KiB for each waits for as many ticks as the group's jobs take, and four at most. It does so only if one of those hosts is short of processor time.
 A job has at most 2 MiB for each host with a builder, and 8 MiB in all. Where each builder has 4, 6 or 8 GB/s of links, the 2 MiB and the
 number of bulk jobs are two, three or four times as much, and it may have 18 jobs of a class. Where such hosts share each module, a job of small triggers
 may have 3 MiB for each, and 32 MiB in all. It goes to the least loaded builder that is on one of the group's hosts or on no readout

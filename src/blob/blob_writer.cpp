@@ -253,6 +253,11 @@ bool BlobWriter::place(Key key, Put& put) {
       }
     }
     send(key, put, *node, *partner);
+    if (is_new && put.third && put.on_third) {
+      BlobRef planned = put.ref;
+      std::tie(planned.first_copy, planned.second_copy) = std::pair(*partner, *node);
+      put.early_third = third_copier_.send_early(*put.third, next_request_++, planned, put.label, put.parts);
+    }
   }
   return true;
 }
@@ -323,6 +328,9 @@ void BlobWriter::on_close(StorageId node, Peer peer) {
 
 void BlobWriter::on_doubt(StorageId node) {
   for (auto& [key, put] : puts_) {
+    if (put.early_third && put.early_third->node == node) {
+      put.early_third.reset();
+    }
     auto* const copy = std::ranges::find(put.copies, node, &Copy::node);
     if (copy != put.copies.end() && copy->progress == Progress::stored) {
       put.copies.erase(copy);
@@ -366,7 +374,8 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
   std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
   put.done(put.ref);
   if (put.label.kind != BlobKind::pack) {
-    third_copier_.send(next_request_++, put.ref, put.label, put.parts, put.third, std::move(put.on_third));
+    third_copier_.send(next_request_++, put.ref, put.label, put.parts, put.third, put.early_third.get(),
+                       std::move(put.on_third));
   }
   return true;
 }

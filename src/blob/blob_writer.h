@@ -21,7 +21,7 @@ constexpr Peer bulk_peer_of(NodeId node) {
   return peer_of(node, 2);
 }
 
-/// Gets each blob onto two storage nodes, and then hands a page on for its third copy.
+/// Gets each blob onto two storage nodes, and hands a page on for its third copy.
 ///
 /// A put is done only when two nodes in different saving_domains() have acknowledged it. Everything else
 /// here, the choice of nodes, the pacing and the hedging, decides only how soon that happens.
@@ -106,6 +106,7 @@ class BlobWriter {
     ThirdCopier::Done on_third;
     absl::InlinedVector<Copy, 3> copies;
     std::optional<StorageId> third;  ///< For a page: where its third copy is meant to go.
+    std::shared_ptr<ThirdCopier::Early> early_third;
     Urgency urgency = pages;
   };
   using Puts = std::map<Key, Put>;

@@ -10,6 +10,8 @@ constexpr uint64_t window_bytes = 16U << 20;
 /// What a page counts for beside its bytes, which bounds the number of small ones.
 constexpr uint64_t overhead_bytes = 16U << 10;
 constexpr Duration longest_silence = 1s;
+/// Half a millisecond at 1 Gbit/s.
+constexpr uint64_t most_early_bytes = 64U << 10;
 
 void tell(const ThirdCopier::Done& done, bool stored) {
   if (done) {
@@ -33,8 +35,31 @@ std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) 
                     [&](StorageId node) { return can_take(node, first, second); });
 }
 
+std::shared_ptr<ThirdCopier::Early> ThirdCopier::send_early(StorageId node, uint64_t request,
+                                                            const BlobRef& ref, const BlobLabel& label,
+                                                            std::span<const Bytes> parts) {
+  if (ref.size > most_early_bytes) {
+    return nullptr;
+  }
+  auto early = std::make_shared<Early>(Early{node});
+  send_to(node, request, ref, label, parts, [early](bool stored) {
+    early->stored = stored;
+    tell(early->done, stored);
+  });
+  return early;
+}
+
 void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& label,
-                       const std::vector<Bytes>& parts, std::optional<StorageId> planned, Done done) {
+                       const std::vector<Bytes>& parts, std::optional<StorageId> planned, Early* early,
+                       Done done) {
+  if (early != nullptr && early->stored != false && can_take(early->node, ref.first_copy, ref.second_copy)) {
+    if (early->stored) {
+      tell(done, true);
+    } else {
+      early->done = std::move(done);
+    }
+    return;
+  }
   const std::optional<StorageId> node = planned && can_take(*planned, ref.first_copy, ref.second_copy)
                                             ? planned
                                             : choose(ref.first_copy, ref.second_copy);

@@ -2,13 +2,16 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "blob/storage_view.h"
 
 namespace pluck {
 
-/// Sends each page to a third node once it is on two, so that no commit waits for the third.
+/// Sends each page to a third node. No commit waits for that, but the news of one does (T13). So a small page
+/// goes there together with its first two copies. A large one would hold those up at the port, and follows
+/// them.
 ///
 /// It tries once. The holders of a page watch each other, so repair makes any copy that this does not.
 class ThirdCopier {
@@ -16,15 +19,26 @@ class ThirdCopier {
   /// May be null. Hears whether the third node has synced the page, and nothing while that node is silent.
   using Done = std::function<void(bool stored)>;
 
+  /// A copy that was sent before the page was on two nodes.
+  struct Early {
+    StorageId node;
+    std::optional<bool> stored;
+    Done done;
+  };
+
   ThirdCopier(World& world, const StorageView& view)
       : world_(world), view_(view), bytes_in_flight_(view.size()) {}
 
   /// A node that could take the third copy of a page that goes to these two.
   std::optional<StorageId> choose(StorageId first, StorageId second);
-  /// `planned` is the node that the first two were told to watch. With no node to send to, `done` is called
-  /// at once.
+  /// `ref` names the nodes that have just been sent the page. Null if the page is too large.
+  std::shared_ptr<Early> send_early(StorageId node, uint64_t request, const BlobRef& ref,
+                                    const BlobLabel& label, std::span<const Bytes> parts);
+  /// For a page that is on two nodes. `planned` is the node that the first two were told to watch. `early`
+  /// may be null, and takes the place of a new copy if it still can. With no node to send to, `done` is
+  /// called at once.
   void send(uint64_t request, const BlobRef& ref, const BlobLabel& label, const std::vector<Bytes>& parts,
-            std::optional<StorageId> planned, Done done);
+            std::optional<StorageId> planned, Early* early, Done done);
   /// The other nodes in the failure domains of its two copies, as far as they could take one.
   std::vector<StorageId> neighbours_of(const BlobRef& ref) const;
   void send_to(StorageId node, uint64_t request, const BlobRef& ref, const BlobLabel& label,

@@ -12,8 +12,10 @@ constexpr size_t parallel_page_segments = 2;
 constexpr size_t parallel_pack_segments = 4;
 constexpr uint64_t full_group_bytes = 4U << 20;
 constexpr size_t full_group_entries = 1024;
-/// The least time from one append of packs to the next, unless a full group comes sooner.
-constexpr Duration gather_interval = 10ms;
+/// Appends of packs are so many times as far apart as one takes, unless a full group comes sooner.
+constexpr int gathering_per_append = 4;
+constexpr Duration shortest_gathering = 2ms;
+constexpr Duration longest_gathering = 10ms;
 constexpr Duration review_interval = 100ms;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
@@ -173,7 +175,8 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
       open->began_cramped = disk_.is_cramped();
     }
     append(stream, open, lane);
-    stream.gathers_until = run ? now + gather_interval : Instant{};
+    stream.gathers_until =
+        run ? now + std::clamp(gathering_, shortest_gathering, longest_gathering) : Instant{};
   }
 }
 
@@ -210,7 +213,11 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
 
 void SegmentWriter::on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane,
                                 const Result<>& result) {
-  on_append_timed_(world_.now() - open->used_at);
+  const Duration took = world_.now() - open->used_at;
+  on_append_timed_(took);
+  if (lane == Disk::Lane::bulk) {
+    gathering_ += (std::min(gathering_per_append * took, 2 * longest_gathering) - gathering_) / 8;
+  }
   // Meanwhile the segment may have been released, or found gone.
   Segment* segment = inventory_.find_segment(open->id);
   const bool stored = result && segment != nullptr;

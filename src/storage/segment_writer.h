@@ -19,7 +19,8 @@ namespace pluck {
 /// nothing until a trial write has succeeded.
 ///
 /// A sync costs more processor time than a megabyte does. So after an append of packs, the next waits a
-/// little for more to gather. A pack that comes alone does not wait, and a page never does.
+/// little for more to gather: the longer, the slower the disk or the host is. A pack that comes alone does
+/// not wait, and a page never does.
 class SegmentWriter {
  public:
   using Done = std::function<void(bool stored)>;
@@ -121,6 +122,7 @@ class SegmentWriter {
   std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
   Instant next_review_{};  ///< Of the open segments, if there is nothing to append before.
+  Duration gathering_{};   ///< A moving average of what each append of packs calls for.
   uint64_t written_bytes_ = 0;
   uint64_t syncs_ = 0;
   uint64_t failures_ = 0;

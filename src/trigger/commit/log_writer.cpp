@@ -14,8 +14,6 @@
 namespace pluck {
 namespace {
 
-/// A commit costs etcd some milliseconds of processor time, so a busy leader spaces them out.
-constexpr Duration page_interval = 7ms;
 /// An open run writes a page this often even if nothing happens, which dates the start of a leaderless time.
 constexpr Duration idle_page_interval = 1s;
 /// Pages are spaced already. This only keeps swaps that fail at once from spinning.
@@ -409,7 +407,7 @@ Instant LogWriter::write_next_page(Instant now) {
     if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
       return never;
     }
-    const Instant due = last_write_ + (has_news ? page_interval : idle_page_interval);
+    const Instant due = last_write_ + (has_news ? pace_.interval() : idle_page_interval);
     if (now < due) {
       return due;
     }
@@ -432,6 +430,7 @@ Instant LogWriter::write_next_page(Instant now) {
                           .arrivals = as_of(now, sealed.arrivals),
                           .slow_commits = sealed.slow_commits,
                           .ungated = std::move(ungated)};
+  pace_.note_page(sealed.entries.size(), std::min(now - last_write_, idle_page_interval));
   last_write_ = now;
   store(header, sealed);
   return never;

@@ -9,6 +9,7 @@
 #include "core/lifetime.h"
 #include "format/page.h"
 #include "trigger/commit/page_draft.h"
+#include "trigger/commit/page_pace.h"
 #include "trigger/commit/third_copy_wait.h"
 #include "trigger/commit/third_witness.h"
 #include "trigger/model/candidate.h"
@@ -193,6 +194,7 @@ class LogWriter {
   Instant next_sharing_{};
   Duration sharing_pause_ = 1s;
   bool writing_ = false;
+  PagePace pace_{context_.config};
   Instant last_write_;
   Instant stepped_at_;  ///< Saves reading the clock for each decision.
   Instant clean_end_lapses_at_ = never;

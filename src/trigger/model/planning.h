@@ -76,6 +76,7 @@ struct Progress {
   Awaited awaited;
   std::vector<ModuleRanges> spent;          ///< Only here to be freed by the thread that allocated them.
   std::shared_ptr<const TakenPacks> taken;  ///< Only in a task's first, if at all.
+  Duration fetch_time{};                    ///< Of a normal job: what the slowest of its hosts usually takes.
 };
 
 /// A job's first report, without its gaps.

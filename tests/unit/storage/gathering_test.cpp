@@ -44,6 +44,17 @@ class Gathering : public testing::Test {
     }
   }
 
+  /// With a pack in each millisecond.
+  uint64_t syncs_in_a_second() {
+    const uint64_t before = writer_.syncs();
+    for (int pack = 0; pack < 1000; ++pack) {
+      write(pack_of(1));
+      storage_.loop.run_for(1ms);
+    }
+    settle();
+    return writer_.syncs() - before;
+  }
+
   SimulatedStorage storage_{"ab"};
   SimDisk disk_{storage_.loop};
   Inventory inventory_{StorageId{0}, 2};
@@ -53,14 +64,18 @@ class Gathering : public testing::Test {
   Instant next_step_{};
 };
 
-TEST_F(Gathering, AStreamOfPacksCostsAHundredSyncsASecond) {
-  for (int pack = 0; pack < 1000; ++pack) {
-    write(pack_of(1));
-    storage_.loop.run_for(1ms);
-  }
-  settle();
-  EXPECT_EQ(inventory_.size(), 1000);
-  EXPECT_LE(writer_.syncs(), 101);
+TEST_F(Gathering, AStreamOfPacksCostsASlowDiskAHundredSyncsASecond) {
+  disk_.conditions.delay = 3ms;
+  syncs_in_a_second();
+  EXPECT_LE(syncs_in_a_second(), 101);
+  EXPECT_EQ(inventory_.size(), 2000);
+}
+
+TEST_F(Gathering, AQuickDiskKeepsNoPackWaitingForLong) {
+  disk_.conditions.delay = 50us;
+  syncs_in_a_second();
+  EXPECT_NEAR(syncs_in_a_second(), 500, 1);
+  EXPECT_EQ(inventory_.size(), 2000);
 }
 
 TEST_F(Gathering, OnlyAPackThatFollowsAnotherWaits) {

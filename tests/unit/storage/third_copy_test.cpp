@@ -43,6 +43,59 @@ TEST(ThirdCopy, FollowsAtOnceOnAsManyHostsAsThereAre) {
   }
 }
 
+/// Puts a page as a leader does, and notes when it is on two nodes and when on three.
+struct WitnessedPage {
+  WitnessedPage(SimulatedStorage& storage, size_t size) {
+    Buffer bytes(size);
+    std::ranges::fill(bytes.span(), std::byte{7});
+    page.bytes = bytes.share();
+    storage.client->blobs->put_page(
+        page_at(1, 1), {page.bytes},
+        [this, &storage](BlobRef ref) {
+          page.ref = ref;
+          on_two = storage.loop.elapsed();
+        },
+        [this, &storage](bool stored) {
+          EXPECT_TRUE(page.ref);
+          EXPECT_TRUE(!stored || hosts_of(storage, page) == "abc");
+          on_three = stored ? storage.loop.elapsed() : 1h;
+        });
+    storage.client->world.wake();
+  }
+
+  Blob page;
+  Duration on_two{};
+  Duration on_three{};
+};
+
+TEST(ThirdCopy, OfASmallPageLeavesWithTheFirstTwo) {
+  for (const auto& [size, is_early] : {std::pair(4U << 10, true), {1U << 20, false}}) {
+    SimulatedStorage storage;
+    for (uint32_t node = 0; node < storage.size(); ++node) {
+      storage.network.set_delay(storage.id(node), 10ms);
+    }
+    WitnessedPage put(storage, size);
+    storage.loop.run_for(1s);
+    ASSERT_GE(put.on_three, put.on_two);
+    ASSERT_LT(put.on_three - put.on_two, 100ms);
+    EXPECT_EQ(put.on_three - put.on_two < 10ms, is_early) << size;
+  }
+}
+
+TEST(ThirdCopy, ThatCameEarlyCountsNoMoreOnceItsNodeHasRestarted) {
+  for (uint32_t quick = 0; quick < 3; ++quick) {
+    SimulatedStorage storage;
+    for (uint32_t node = 0; node < storage.size(); ++node) {
+      storage.disks[node].conditions.delay = node == quick ? 100us : 300ms;
+    }
+    WitnessedPage put(storage, 100);
+    storage.loop.run_for(10ms);
+    storage.restart(quick, [](SimDisk& disk) { disk.wipe(); });
+    storage.loop.run_for(5s);
+    EXPECT_GT(put.on_three, 0ns);
+  }
+}
+
 TEST(ThirdCopy, HoldsUpNoPage) {
   SimulatedStorage storage;
   storage.disks[2].conditions.delay = 100ms;

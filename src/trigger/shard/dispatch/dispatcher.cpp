@@ -368,6 +368,9 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   }
   passes_.on_report(order.job, report.parts);
   Progress progress{order.task};
+  if (order.job.job_class == JobClass::normal) {
+    progress.fetch_time = fetch_times_.note(report.parts);
+  }
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {
       progress.packs.push_back(part.pack);

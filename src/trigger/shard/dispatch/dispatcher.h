@@ -16,6 +16,7 @@
 #include "trigger/shard/dispatch/relief.h"
 #include "trigger/shard/dispatch/retries.h"
 #include "trigger/shard/planning/catch_up_queue.h"
+#include "trigger/shard/planning/job_pace.h"
 
 namespace pluck {
 
@@ -120,6 +121,7 @@ class Dispatcher {
   std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;
   Relief relief_;
+  FetchTimes fetch_times_{builders_.size()};
   std::vector<uint32_t> all_builders_;
   std::vector<std::vector<uint32_t>> own_builders_;  ///< By group: those on its hosts, or on no readout host.
   std::vector<uint32_t> last_chosen_;                ///< By group.

@@ -125,10 +125,10 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
   open = {.last_sealed = now_, .last_dependants = task.dependants.size()};
 }
 
-void Lanes::finish(TaskNumber number) {
+void Lanes::finish(TaskNumber number, Duration fetch_time) {
   const auto entry = sealed_.extract(number);
   if (const Task& task = *entry.mapped(); task.job_class == JobClass::normal) {
-    pace_.note_job_time(task.group, now_ - task.sealed);
+    pace_.note_job(task.group, now_ - task.sealed, fetch_time);
   }
 }
 

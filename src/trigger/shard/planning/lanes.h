@@ -67,7 +67,8 @@ class Lanes {
 
   /// A task is kept from its sealing until it is finished.
   const std::shared_ptr<Task>& sealed(TaskNumber number) const { return sealed_.at(number); }
-  void finish(TaskNumber number);
+  /// `fetch_time` is as in Progress.
+  void finish(TaskNumber number, Duration fetch_time);
 
  private:
   Lane& find_or_open(const Key& key);

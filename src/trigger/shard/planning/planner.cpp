@@ -317,7 +317,7 @@ void Planner::on_progress(Progress& progress) {
     to_notify_.push_back(std::move(notice));
   }
   if (is_finished) {
-    lanes_.finish(progress.task);
+    lanes_.finish(progress.task, progress.fetch_time);
   }
 }
 
