@@ -12,6 +12,8 @@ HEAVY_JOBS ?= $(shell scripts/jobs 5 8000)
 # Debian's, which sees Debian's packages, whatever comes first in PATH.
 PYTHON = /usr/bin/python3
 CLUSTER_TESTS = PLUCK_BINARY="$(abspath $(BUILD))/pluck" $(PYTHON) -m pytest tests/cluster $(PYTEST_FLAGS)
+# The exit status of pytest when nothing was chosen.
+NO_TESTS = 5
 # CTest starts the longest first, if it knows them. So that goes from each checkout to the next.
 COSTS = $(BUILD)/Testing/Temporary/CTestCostData.txt
 KEPT_COSTS = $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/pluck-tests/costs-$(notdir $(BUILD)).txt
@@ -62,10 +64,10 @@ suite-clusters:
 	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m 'not timed and not heavy'
 
 suite-timed:
-	$(CLUSTER_TESTS) -n $(TIMED_JOBS) --own-cores -m 'timed and not heavy'
+	$(CLUSTER_TESTS) -n $(TIMED_JOBS) --own-cores -m 'timed and not heavy' || [ $$? = $(NO_TESTS) ]
 
 suite-heavy:
-	$(CLUSTER_TESTS) -n $(HEAVY_JOBS) -m heavy
+	$(CLUSTER_TESTS) -n $(HEAVY_JOBS) -m heavy || [ $$? = $(NO_TESTS) ]
 
 suite-smoke:
 	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m smoke
