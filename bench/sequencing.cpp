@@ -192,7 +192,7 @@ class Rig final : public Machine {
 
   template <class Body>
   static Message message_of(const Body& body) {
-    return {Body::kind, encode(body)};
+    return {Body::kind, encode(body, newest_version)};
   }
 
   void deliver_excess(uint32_t client, const Submit& batch) {

@@ -77,7 +77,7 @@ class ModelReadout final : public Machine {
         }
       }
     }));
-    return {Fetched::kind, encode(reply), ModelProcess::ballast(bytes)};
+    return {Fetched::kind, encode(reply, newest_version), ModelProcess::ballast(bytes)};
   }
 
   ModelProcess& process_;
@@ -213,7 +213,7 @@ class ModelLeader final : public Machine {
   }
   template <class Body>
   void submit(const Body& body) {
-    PLUCK_CHECK(leader_.on_client_message(first_accepted_peer, {Body::kind, encode(body)}));
+    PLUCK_CHECK(leader_.on_client_message(first_accepted_peer, {Body::kind, encode(body, newest_version)}));
   }
 
   void on_sent(Peer /*peer*/, const Job& job) {
@@ -230,7 +230,7 @@ class ModelLeader final : public Machine {
       kept.modules.push_back({config_.detector.module_of(link),
                               config_.detector.samples_in({kept.clock, kept.clock + 1ms}).begin});
     }
-    seats_.on_message(peer, {Kept::kind, encode(kept)});
+    seats_.on_message(peer, {Kept::kind, encode(kept, newest_version)});
   }
   void on_sent(Peer /*peer*/, const Answers& answers) {
     for (const SavedAnswer& saved : answers.saved) {

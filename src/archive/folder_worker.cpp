@@ -74,7 +74,7 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
     return error_.emplace(failure("cannot read {}: {}", call.path, error.message).value());
   };
   const WorkerLine& line = process_->line();
-  PLUCK_TRY(line.send(encode(call).view()).map_error(note_death));
+  PLUCK_TRY(line.send(encode(call, newest_version).view()).map_error(note_death));
   // Time in which this process was stopped does not count.
   for (Duration waited{}; !line.has_news(look_every); look_()) {
     waited += look_every;
@@ -96,7 +96,8 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
 
 void FolderWorker::close(uint64_t file) {
   if (!error_) {
-    std::ignore = process_->line().send(encode(FolderCall{FolderCall::Kind::close, "", file}).view());
+    std::ignore =
+        process_->line().send(encode(FolderCall{FolderCall::Kind::close, "", file}, newest_version).view());
   }
 }
 
@@ -145,7 +146,8 @@ Result<> serve_reader() {
     const Result<FolderAnswer> answer = server.answer(call, bytes);
     if (call.kind != FolderCall::Kind::close) {
       PLUCK_TRY(line->send(
-          encode(answer ? *answer : FolderAnswer{answer.error().message, is_lost(answer)}).view()));
+          encode(answer ? *answer : FolderAnswer{answer.error().message, is_lost(answer)}, newest_version)
+              .view()));
       PLUCK_TRY(bytes ? line->send(bytes->view()) : Result<>());
     }
   }

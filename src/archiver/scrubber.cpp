@@ -104,7 +104,7 @@ void ArchiveScrubber::ask_next(Instant now, const ArchiveOrders& orders) {
   asked_at_ = now;
   const ScrubCall call{
       {config_.archive.dirs.begin(), config_.archive.dirs.end()}, orders.as_of.cluster, asked_};
-  std::ignore = worker_->line().send(encode(call).view());
+  std::ignore = worker_->line().send(encode(call, newest_version).view());
 }
 
 void ArchiveScrubber::note(const VolumeName& name, const ScrubFindings& found, Instant now) {
@@ -143,7 +143,7 @@ Result<> serve_scrubber() {
         answer.volumes = std::move(names);
       }));
     }
-    PLUCK_TRY(line->send(encode(answer).view()));
+    PLUCK_TRY(line->send(encode(answer, newest_version).view()));
   }
   return {};
 }

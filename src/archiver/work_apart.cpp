@@ -46,7 +46,7 @@ void serve(const WorkApart& apart, const WorkerLine& line) {
     for (uint64_t told = 0; !stop.stop_requested(); std::this_thread::sleep_for(look_every)) {
       const std::scoped_lock lock(mutex);
       if (const uint64_t now = tellings + PlainFile::moved_bytes(); now != std::exchange(told, now)) {
-        std::ignore = line.send(encode(Word{Word::Kind::news, latest}).view());
+        std::ignore = line.send(encode(Word{Word::Kind::news, latest}, newest_version).view());
       }
     }
   });
@@ -56,7 +56,7 @@ void serve(const WorkApart& apart, const WorkerLine& line) {
     ++tellings;
   });
   const std::scoped_lock lock(mutex);
-  std::ignore = line.send(encode(last).view());
+  std::ignore = line.send(encode(last, newest_version).view());
 }
 
 }  // namespace

@@ -85,7 +85,7 @@ class WorkerTask final : public ArchiveWork::Task {
                line_->socket.assign({}, fcntl((*process_)->line().socket(), F_DUPFD_CLOEXEC, 0), error)) {
       line_->add(TaskResult{.error = "cannot start a worker process: " + error.message()});
     } else {
-      line_->send(encode(brief));
+      line_->send(encode(brief, newest_version));
       line_->listen();
     }
   }
@@ -106,7 +106,7 @@ class WorkerTask final : public ArchiveWork::Task {
     return news;
   }
 
-  void answer(const TaskResult& result) override { line_->send(encode(result)); }
+  void answer(const TaskResult& result) override { line_->send(encode(result, newest_version)); }
 
  private:
   std::shared_ptr<TaskLine> line_;
@@ -151,7 +151,7 @@ Result<> work_for_archiver() {
   std::mutex sending;
   const auto send = [&](const TaskNews& news) {
     const std::scoped_lock lock(sending);
-    if (!line->send(encode(news).view())) {
+    if (!line->send(encode(news, newest_version).view())) {
       _exit(1);
     }
   };

@@ -97,7 +97,7 @@ PackDraft::Finished PackDraft::finish() {
       append_compressed({std::exchange(next, end), end}, index, finished.pack);
     }
   }
-  const Bytes& encoded = finished.pack.emplace_back(encode(index));
+  const Bytes& encoded = finished.pack.emplace_back(encode(index, stored_version));
   part.pack.index_size = encoded.size();
   part.pack.index_checksum = checksum(encoded.view());
   if (!room_.empty() || total_size(finished.pack) < finished.pack.size() * least_mean_part_bytes) {

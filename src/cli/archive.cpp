@@ -86,10 +86,12 @@ Result<Bytes> archive_in_worker(const Config& config, ArchiveOptions options, co
   options.same_filesystem |= config.archive.same_filesystem &&
                              std::ranges::is_permutation(options.folders, config.archive.dirs, is_same);
   options.on_progress = [&](const ArchiveProgress& now) {
-    tell(encode(ToldProgress{std::string(now.doing), now.records, now.bytes}));
+    tell(encode(ToldProgress{std::string(now.doing), now.records, now.bytes}, newest_version));
   };
   options.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
-  return archive_run(config, options).map([](const ArchiveReport& report) { return encode(report); });
+  return archive_run(config, options).map([](const ArchiveReport& report) {
+    return encode(report, newest_version);
+  });
 }
 
 Result<> archive_command(const Config& config, const ArchiveOptions& options, bool json) {

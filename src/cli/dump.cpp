@@ -21,7 +21,7 @@ Result<> dump(const Config& config, const DumpOptions& options) {
   decision.t = options.at ? options.at->with(clock_offset) : detector_now(clock_offset);
   // So the same command with the same --at is a retry, and any other is no conflict.
   decision.key = options.key.value_or(
-      fmt::format("dump-{:08x}", static_cast<uint32_t>(checksum(encode(decision).view()))));
+      fmt::format("dump-{:08x}", static_cast<uint32_t>(checksum(encode(decision, stored_version).view()))));
   PLUCK_TRY(check_given_decision(decision, config));
   bool is_refused = false;
   const auto play = [&](const PlayOptions& watched) {

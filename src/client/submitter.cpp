@@ -84,7 +84,7 @@ Message Submitter::take_batch(uint64_t limit, FormatVersion version) {
   }
   if (due_in_full_.empty()) {
     if (const Excess excess = take_excess(limit); !excess.traces.empty()) {
-      return {Excess::kind, encode(excess)};
+      return {Excess::kind, encode(excess, version)};
     }
   }
   return {Submit::kind, take_submit(due_in_full_, added_, max_submit_decisions, version)};

@@ -44,7 +44,7 @@ struct Contents {
 };
 
 struct Envelope {
-  FormatVersion version = newest_version;
+  FormatVersion version = stored_version;
   Checksum sum{};
   Bytes contents;
 };
@@ -306,10 +306,10 @@ Result<> store_copy(const Config& config, const fs::path& file) {
     if (config.standing != Standing::in_force) {
       contents.settled = latest_copy(config.dir, file).value_or(HostCopy{}).settled;
     }
-    const Bytes bytes = encode(contents);
+    const Bytes bytes = encode(contents, stored_version);
     const Envelope envelope{.sum = checksum(bytes.view()), .contents = bytes};
     const fs::path path = copy_path(config.dir, file);
-    if (Result<> written = replace_file(path, encode(envelope).text());
+    if (Result<> written = replace_file(path, encode(envelope, stored_version).text());
         !written && !revive(path, config.source)) {
       return written;
     }

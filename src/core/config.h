@@ -177,6 +177,8 @@ struct Config {
   uint64_t storage_quota_bytes = 0;
   /// Whether all storage nodes may share one disk although the links are real.
   bool same_disk = false;
+  /// The cluster's format, by the file or as this host has known it. Nothing for a new cluster.
+  std::optional<uint32_t> format;
 
   std::filesystem::path dir;
   LinkLayout layout = LinkLayout::by_module;

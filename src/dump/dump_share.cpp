@@ -284,7 +284,7 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
   const auto visit = [this, chain, lost, originals](const BlobRef& blob, const DumpManifest& manifest) {
     if (writer_->chain().blobs().contains(blob.id)) {
       chain->salvage(blob, manifest, lost);
-    } else if (const auto original = originals->extract(checksum(encode(manifest).view()))) {
+    } else if (const auto original = originals->extract(checksum(encode(manifest, stored_version).view()))) {
       chain->salvage(original.mapped(), manifest, lost);
     }
   };

@@ -189,7 +189,7 @@ void ShareWriter::store_manifest() {
   is_storing_manifest_ = true;
   DumpManifest manifest = chain_.draft();
   manifest_due_ = chain_.needs_manifest() ? Instant{} : never;
-  const Bytes bytes = encode(manifest);
+  const Bytes bytes = encode(manifest, stored_version);
   blobs_.put(series_.manifest(readout_, drawn_, manifests_++), {bytes}, checksum(bytes.view()), bytes,
              [this, manifest = std::move(manifest)](const BlobRef& ref) {
                chain_.go_on_from({ref, manifest});
@@ -202,7 +202,7 @@ void ShareWriter::store_twin() {
   PLUCK_CHECK(is_idle());
   is_storing_manifest_ = true;
   const ManifestChain::Head& head = chain_.head().value();
-  const Bytes bytes = encode(head.manifest);
+  const Bytes bytes = encode(head.manifest, stored_version);
   const auto on_synced = [this](const BlobRef& ref) {
     chain_.set_twin(ref);
     is_storing_manifest_ = false;

@@ -15,7 +15,7 @@ StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory) {
   decoder.get(encoded);
   const bool is_intact = decoder.ok() && checksum(encoded.view()) == sum;
   // They name no version, and the process before may have been of the last release.
-  for (FormatVersion version = newest_version; is_intact && version >= first_version_with_dumps; --version) {
+  for (FormatVersion version = stored_version; is_intact && version >= first_version_with_dumps; --version) {
     if (std::optional<StandingOrders> orders = decode<StandingOrders>(encoded.view(), version)) {
       // Its one time was by the host's clock, so the schedules begin anew.
       if (version == first_version_with_dumps) {
@@ -30,8 +30,8 @@ StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory) {
 }
 
 bool store_standing_orders(const StandingOrders& orders, const HoldLayout& layout, Memory memory) {
-  const Bytes encoded = encode(orders);
-  Encoder sealed;
+  const Bytes encoded = encode(orders, stored_version);
+  Encoder sealed{stored_version};
   sealed.put(checksum(encoded.view()));
   sealed.put(encoded);
   SharedWord& version = layout.dump_version.in(memory).front();

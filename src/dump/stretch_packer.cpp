@@ -86,7 +86,7 @@ struct StretchPacker::Draft {
       packed.parts.clear();
       return;
     }
-    const Bytes encoded = packed.parts.emplace_back(encode(index));
+    const Bytes encoded = packed.parts.emplace_back(encode(index, stored_version));
     packed.pack = {{.size = total_size(packed.parts), .checksum = checksum(packed.parts)},
                    encoded.size(),
                    checksum(encoded.view())};

@@ -78,7 +78,6 @@ struct Previous {
 
 class Encoder {
  public:
-  Encoder() = default;
   explicit Encoder(FormatVersion version) : version_(version) {}
 
   template <class T>
@@ -169,7 +168,7 @@ class Encoder {
   }
   void grow(size_t length);
 
-  FormatVersion version_ = newest_version;
+  FormatVersion version_;
   Buffer buffer_;
   size_t size_ = 0;
   codec::Previous previous_;
@@ -302,7 +301,7 @@ class Decoder {
 };
 
 template <class T>
-Bytes encode(const T& value, FormatVersion version = newest_version) {
+Bytes encode(const T& value, FormatVersion version) {
   Encoder encoder(version);
   encoder.put(value);
   return encoder.bytes();

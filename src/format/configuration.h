@@ -21,6 +21,11 @@ struct Configured {
   const std::string& text_at_run_start() const { return replaced_text ? *replaced_text : source.text; }
 };
 
+/// The highest version that a program with this configuration speaks, and that of a log which it begins.
+inline FormatVersion format_of(const Config& config) {
+  return config.format.value_or(newest_version);
+}
+
 Configured configured_by(const Config& config);
 
 /// Stands for all that two hosts must agree on to work together: the detector, its rings, where its samples
@@ -46,6 +51,9 @@ struct KnownConfiguration {
 
   Since<3> version_3;
   std::optional<Checksum> addresses;  ///< Those that the leader uses, as addresses_of() gives them.
+
+  Since<6> version_6;
+  FormatVersion format = 5;  ///< The log's, or a standby's own.
 };
 
 }  // namespace pluck

@@ -73,7 +73,7 @@ Result<DumpManifest> parse_dump_manifest(ByteView bytes) {
   if (format > dump_manifest_format) {
     return failure("a dump's manifest has format {}, which needs a later Pluck", format);
   }
-  std::optional<DumpManifest> manifest = decode<DumpManifest>(bytes);
+  std::optional<DumpManifest> manifest = decode<DumpManifest>(bytes, stored_version);
   if (!manifest || format == 0 || !are_sound(manifest->earlier) || !are_sound(manifest->covered) ||
       !is_sound(manifest->blobs) || !are_sound(manifest->packs) || !are_sound(manifest->gaps)) {
     return failure("a dump's manifest is malformed");

@@ -9,7 +9,7 @@
 namespace pluck {
 
 struct Envelope {
-  FormatVersion version = newest_version;
+  FormatVersion version = stored_version;
   Checksum sum{};
   Bytes contents;
 };
@@ -25,7 +25,7 @@ Bytes in_envelope(const Value& value) {
     envelope.version = first_with_notes;
   }
   envelope.sum = checksum(envelope.contents.view());
-  return encode(envelope);
+  return encode(envelope, stored_version);
 }
 
 /// Nothing if it is damaged, or of a later version. Padding may follow it.

@@ -449,7 +449,7 @@ struct SlowCommit {
 };
 
 struct PageHeader {
-  FormatVersion format = written_page_version;
+  FormatVersion format = stored_version;
   Epoch epoch;
   PageNumber number;
   DetectorTime written_at;  ///< When its write began.

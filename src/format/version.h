@@ -1,7 +1,7 @@
 // One series of versions for messages and log pages, so that both can gain fields.
 //
-// Two ends of a connection speak the highest version that both know. A page is written in the version that
-// the log says all nodes can read, and begins with that number.
+// Two ends of a connection speak the highest version that both offer, and neither offers more than its
+// cluster's format (C4). A page begins with the cluster's format when it was written.
 #pragma once
 
 #include <compare>
@@ -12,10 +12,11 @@ namespace pluck {
 using FormatVersion = uint32_t;
 
 inline constexpr FormatVersion newest_version = 6;
-/// Pages of every version are read, but version 1's messages had no checksum and are not spoken.
-inline constexpr FormatVersion oldest_spoken_version = 2;
-/// The version in which a leader writes pages. Readers of earlier versions can follow the log up to it.
-inline constexpr FormatVersion written_page_version = 5;
+/// That of the last release, which is the oldest format that a cluster can have. All versions are read.
+inline constexpr FormatVersion oldest_spoken_version = 5;
+/// The encoding of all that is stored, shared in memory or summed, apart from a page's header. Much of that
+/// names no version, so this never changes: what gains a field needs a number of its own.
+inline constexpr FormatVersion stored_version = 5;
 
 /// A member of this type says that the members after it were added in that version. They are left out of
 /// earlier versions' bytes, and keep their default values when those are read.

@@ -37,7 +37,7 @@ std::optional<Badge> badge_of(pid_t pid) {
     if (fs::read_symlink(file, error) == wanted) {
       std::string text(max_badge_bytes, '\0');
       text.resize(std::ifstream(file).read(text.data(), std::ssize(text)).gcount());
-      return decode<Badge>(std::as_bytes(std::span(text)));
+      return decode<Badge>(std::as_bytes(std::span(text)), stored_version);
     }
   }
   return std::nullopt;
@@ -46,7 +46,7 @@ std::optional<Badge> badge_of(pid_t pid) {
 }  // namespace
 
 void wear_badge(const std::string& name, const fs::path& config_file, const Config& config) {
-  const Bytes badge = encode(Badge{name, full_path_of(config_file), config.dir});
+  const Bytes badge = encode(Badge{name, full_path_of(config_file), config.dir}, stored_version);
   const int file = ::memfd_create(badge_name(::getpid()).c_str(), MFD_CLOEXEC);
   if (file < 0 || ::write(file, badge.data(), badge.size()) != std::ssize(badge)) {
     spdlog::warn("`pluck down` will miss this process if cluster.dir moves: {}", std::strerror(errno));

@@ -52,7 +52,8 @@ void note_volume_in(LogState& state, RunNumber run, std::vector<ArchiveFolder> p
   }
   std::erase_if(state.archives, [](const ArchivePlace& place) { return place.runs.empty(); });
   state.archives.push_back(std::move(latest));
-  while (state.archives.size() > 1 && encode(state.archives).size() > max_archive_places_bytes) {
+  while (state.archives.size() > 1 &&
+         encode(state.archives, stored_version).size() > max_archive_places_bytes) {
     state.archives.erase(state.archives.begin());
   }
 }

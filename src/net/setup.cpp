@@ -5,7 +5,7 @@ namespace {
 
 template <class T>
 Setting setting(std::string key, const T& value) {
-  return {std::move(key), checksum(encode(value).view())};
+  return {std::move(key), checksum(encode(value, stored_version).view())};
 }
 
 std::string placement_of(const Config& config) {

@@ -38,7 +38,7 @@ void OpenPack::load(ByteView index, const Geometry& detector) {
     return;
   }
   detector_ = detector;
-  std::optional<PackIndex> decoded = decode<PackIndex>(index);
+  std::optional<PackIndex> decoded = decode<PackIndex>(index, stored_version);
   bool fits = decoded.has_value();
   index_ = std::move(decoded).value_or(PackIndex{});
   for (size_t piece = 0; fits && piece < index_.pieces.size(); ++piece) {

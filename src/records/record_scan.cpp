@@ -26,7 +26,7 @@ RangeSet<TriggerId> triggers_of(RunNumber run, const RangeSet<uint64_t>& numbers
 /// A page holds keys and types as they are, and looking for one is many times quicker than decoding it.
 bool may_match(const Page& page, const RecordQuery& query) {
   const auto may_have = [&](const std::optional<std::string>& text) {
-    const Bytes wanted = text ? encode(*text) : Bytes();
+    const Bytes wanted = text ? encode(*text, stored_version) : Bytes();
     return !text || memmem(page.encoded_body.data(), page.encoded_body.size(), wanted.data(),
                            wanted.size()) != nullptr;
   };

@@ -25,7 +25,7 @@ class Carver {
 
 template <class... Facts>
 Checksum identity_of(const Facts&... facts) {
-  Encoder encoder;
+  Encoder encoder{stored_version};
   encoder.put(shared_memory_format);
   (encoder.put(facts), ...);
   return checksum(encoder.view());

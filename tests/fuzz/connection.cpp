@@ -38,7 +38,8 @@ std::string frames_read(ByteView stream, size_t read_bytes) {
 
 template <class Body>
 Bytes loan_input(const Body& body) {
-  return Bytes::join(std::array{bytes_of<uint8_t>(Body::kind - OfferArena::kind), encode(body)});
+  return Bytes::join(
+      std::array{bytes_of<uint8_t>(Body::kind - OfferArena::kind), encode(body, newest_version)});
 }
 
 /// A frame's checksums would keep changed messages out, so the input is one bare: its kind, and its body. It
@@ -58,15 +59,15 @@ void take_as_loan(ByteView input) {
   };
   const Bytes payload(arena, arena->allocate(1));
   loans.lend(Report::kind, {}, payload, ignore);
-  PLUCK_CHECK(take({ArenaMapped::kind, encode(ArenaMapped{.token = name.token})}) &&
+  PLUCK_CHECK(take({ArenaMapped::kind, encode(ArenaMapped{.token = name.token}, newest_version)}) &&
               loans.lend(Report::kind, {}, payload, ignore) &&
-              take({OfferArena::kind, encode(OfferArena{.arena = name})}));
+              take({OfferArena::kind, encode(OfferArena{.arena = name}, newest_version)}));
 
   Message message{static_cast<MessageKind>(OfferArena::kind + std::to_integer<int>(input.front()) % 4),
                   Bytes::copy_of(input.subspan(1))};
   dispatch<OfferArena>(message, [&](OfferArena offer) {
     offer.arena = {name.process, name.descriptor, name.token + offer.arena.token};
-    message.body = encode(offer);
+    message.body = encode(offer, newest_version);
   });
   if (take(message)) {
     take(message);
@@ -75,7 +76,7 @@ void take_as_loan(ByteView input) {
 }
 
 std::vector<Bytes> frame_seeds() {
-  const Bytes report = frame_of({Report::kind, encode(Report{.alarms = {"an alarm"}})});
+  const Bytes report = frame_of({Report::kind, encode(Report{.alarms = {"an alarm"}}, newest_version)});
   const Bytes with_payload = frame_of({7, Bytes::copy_of("body"), Bytes::copy_of(std::string(150, 'p'))});
   return {Bytes::join(std::array{frame_of({AskReport::kind}), report, with_payload, report}),
           loan_input(OfferArena{}), loan_input(ArenaMapped{}),

@@ -6,7 +6,7 @@ namespace pluck::fuzz {
 namespace {
 
 std::vector<Bytes> seeds() {
-  return {encode(example_dump_manifest()), encode(DumpManifest{})};
+  return {encode(example_dump_manifest(), newest_version), encode(DumpManifest{}, newest_version)};
 }
 
 void read(ByteView input) {
@@ -18,7 +18,7 @@ void read(ByteView input) {
     }
     PLUCK_CHECK(manifest->as_head({}).links.empty() == manifest->covered.empty());
     PLUCK_CHECK((manifest->blobs - manifest->blobs).empty());
-    PLUCK_CHECK(parse_dump_manifest(encode(*manifest).view()).has_value());
+    PLUCK_CHECK(parse_dump_manifest(encode(*manifest, newest_version).view()).has_value());
   }
 }
 

@@ -11,7 +11,7 @@ std::vector<Bytes> seeds() {
   for (uint64_t id = 1; id < 6; ++id) {
     entries.push_back({id, 2, "command", "", "run stop", DetectorTime{7s}, DetectorTime{8s}});
   }
-  return {Bytes::copy_of(logbook_records(entries)), encode(TradeEntries{entries})};
+  return {Bytes::copy_of(logbook_records(entries)), encode(TradeEntries{entries}, newest_version)};
 }
 
 void read(ByteView input) {

@@ -18,7 +18,8 @@ HostNote sound_note(uint64_t eras) {
 }
 
 std::vector<Bytes> seeds() {
-  return {in_envelope(sound_note(2)), encode(sound_note(1)), encode(sound_note(max_eras + 1))};
+  return {in_envelope(sound_note(2)), encode(sound_note(1), newest_version),
+          encode(sound_note(max_eras + 1), newest_version)};
 }
 
 void use(const HostNote& note) {
@@ -34,7 +35,8 @@ void use(const HostNote& note) {
 
 /// The input also gets a good checksum, which no mutation would find.
 void read(ByteView input) {
-  const Bytes sealed = encode(Envelope{.sum = checksum(input), .contents = Bytes::copy_of(input)});
+  const Bytes sealed =
+      encode(Envelope{.sum = checksum(input), .contents = Bytes::copy_of(input)}, newest_version);
   for (const ByteView file : {input, sealed.view()}) {
     if (const std::optional<HostNote> note = parse_note(file)) {
       use(*note);

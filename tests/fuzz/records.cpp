@@ -119,7 +119,7 @@ Bytes with_good_checksums(ByteView encoded, ByteView stored, uint32_t channels) 
     contents.checksum = piece_checksum(piece, contents.gaps, expanded ? samples : own);
     stored = stored.subspan(own.size());
   }
-  return encode(*index);
+  return encode(*index, newest_version);
 }
 
 void read_pack(ByteView input) {

@@ -15,8 +15,8 @@ Bytes with_number_changed(const Bytes& body, size_t place, NumberChange change) 
   Decoder decoder(body.view().subspan(start));
   uint64_t number = 0;
   decoder.get(number);
-  return Bytes::join(
-      std::array{body.slice(0, start), encode(change.applied_to(number)), Bytes::copy_of(decoder.rest())});
+  return Bytes::join(std::array{body.slice(0, start), encode(change.applied_to(number), newest_version),
+                                Bytes::copy_of(decoder.rest())});
 }
 
 Bytes change_a_number(const Bytes& input, SimRandom& random) {

@@ -37,9 +37,9 @@ void parse_decision(ByteView input) {
   if (!line || line->problem) {
     return;
   }
-  const Bytes sent = encode(line->decision);
+  const Bytes sent = encode(line->decision, newest_version);
   const Decision received = decode<Decision>(sent.view()).value();
-  PLUCK_CHECK(encode(received).text() == sent.text());
+  PLUCK_CHECK(encode(received, newest_version).text() == sent.text());
   if (check_decision(received)) {
     PLUCK_CHECK(received.window().begin <= received.window().end);
     const ModuleList modules = select_modules(received, settings, 3).value_or(ModuleList{});

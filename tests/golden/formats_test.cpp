@@ -102,8 +102,8 @@ TEST(Golden, Page) {
   expect_golden("page.1", Bytes::join(std::array{encode(header, 1), encode(page_body(), 1)}));
 
   const Page page = parse_page(blob, read_golden("page.1")).value();
-  EXPECT_EQ(encode(page.header).text(), encode(header).text());
-  EXPECT_EQ(encode(page.body().value()).text(), encode(page_body()).text());
+  EXPECT_EQ(encode(page.header, newest_version).text(), encode(header, newest_version).text());
+  EXPECT_EQ(encode(page.body().value(), newest_version).text(), encode(page_body(), newest_version).text());
 }
 
 TEST(Golden, PackIndex) {
@@ -112,7 +112,8 @@ TEST(Golden, PackIndex) {
   const PieceContents contents{
       .gaps = gaps(), .size = bytes.size(), .checksum = piece_checksum(piece, gaps(), bytes.view())};
   expect_golden("pack-index.1",
-                encode(PackIndex{.pieces = {{.piece = piece, .contents = contents, .stored_size = 21}}}));
+                encode(PackIndex{.pieces = {{.piece = piece, .contents = contents, .stored_size = 21}}},
+                       newest_version));
 }
 
 /// Three channels whose noise grows from nothing to all 16 bits, so that groups of many widths occur.

@@ -33,8 +33,7 @@ TEST(Golden, TheHistoryThatHasALaterFieldUnderVersion4) {
 }
 
 TEST(Golden, TheHistoryOfVersion5) {
-  expect_golden(fmt::format("history.{}", newest_version),
-                Bytes::copy_of(logbook_records(three_entries(3s))));
+  expect_golden("history.5", Bytes::copy_of(logbook_records(three_entries(3s))));
   expect_history("history.5", 3s);
 }
 

@@ -1,5 +1,5 @@
-// The bytes of every message, of a log page and of a storage folder's stamp, in each version that is still
-// spoken or written. A schema may gain fields behind a `Since`, but whatever changes an earlier version's
+// The bytes of every message, of a log page and of a storage folder's stamp, in each version
+// from 2 on. A schema may gain fields behind a `Since`, but whatever changes an earlier version's
 // bytes fails here.
 #include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
@@ -9,9 +9,11 @@
 #include <set>
 
 #include "archiver/task_exchange.h"
+#include "dump/standing_orders.h"
 #include "format/archive_messages.h"
 #include "format/builder_messages.h"
 #include "format/configuration.h"
+#include "format/dump_manifest.h"
 #include "format/dump_relay.h"
 #include "format/echo_message.h"
 #include "format/etcd_messages.h"
@@ -138,7 +140,7 @@ std::set<std::string> schemas(FormatVersion version) {
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.
 TEST(Golden, EverySchemaKeepsItsBytes) {
-  for (FormatVersion version = oldest_spoken_version; version <= newest_version; ++version) {
+  for (FormatVersion version = 2; version <= newest_version; ++version) {
     const std::set<std::string> lines = schemas(version);
     const std::string file = fmt::format("schemas.{}", version);
     if (version == newest_version) {
@@ -149,6 +151,14 @@ TEST(Golden, EverySchemaKeepsItsBytes) {
       EXPECT_TRUE(lines.contains(line)) << line;
     }
   }
+}
+
+/// These are written as stored_version whatever the cluster's format, so a later field would be lost. The
+/// decisions of a Submit go into a page as they came.
+TEST(Golden, WhatIsStoredHasNoLaterField) {
+  const auto stored = describe_all<PageBody, Submit, FolderStamp, Bookmark, HostNote, LogbookEntry, PackIndex,
+                                   DumpManifest, StandingOrders>;
+  EXPECT_EQ(stored(newest_version), stored(stored_version));
 }
 
 TEST(Golden, NoMessageIsLeftOutAndNoTwoShareAKind) {

@@ -11,7 +11,7 @@ std::string meaning_of(Decision decision) {
     std::ranges::sort(listed->modules);
     listed->modules.erase(std::ranges::unique(listed->modules).begin(), listed->modules.end());
   }
-  return std::string(encode(decision).text());
+  return std::string(encode(decision, newest_version).text());
 }
 
 }  // namespace

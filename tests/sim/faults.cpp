@@ -439,8 +439,8 @@ void Faults::garble(std::vector<Message>& messages) {
       reply = *last_reply_;
       break;
     case 3:
-      other.request = decode<Fetched>(reply.body.view()).value().request;
-      reply = {Fetched::kind, encode(other), last_reply_->payload};
+      other.request = decode<Fetched>(reply.body.view(), reply.version).value().request;
+      reply = {Fetched::kind, encode(other, reply.version), last_reply_->payload, reply.version};
       break;
     default:
       std::ranges::reverse(bytes);

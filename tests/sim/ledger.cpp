@@ -195,7 +195,8 @@ void Ledger::apply(const DumpSaved& dump) {
   const std::string name = name_of(dump.accepted.trigger);
   const auto found = triggers_.find(dump.accepted.trigger);
   if (!findings_.require(found != triggers_.end() && found->second.saved_in == pages_.back().header.number &&
-                             encode(found->second.accepted).text() == encode(dump.accepted).text(),
+                             encode(found->second.accepted, newest_version).text() ==
+                                 encode(dump.accepted, newest_version).text(),
                          "one record", "the record of {} is not that of its decision, or not in one page",
                          name)) {
     return;

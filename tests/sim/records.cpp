@@ -68,9 +68,10 @@ void RecordChecker::begin_damaged_record(const Record& record) {
 void RecordChecker::begin_record(const Record& record) {
   const TriggerId trigger = record.accepted.trigger;
   const LoggedTrigger* logged = ledger_.find(trigger);
-  findings_.require(logged != nullptr && logged->saved_at && logged->missing == record.missing &&
-                        encode(logged->accepted).text() == encode(record.accepted).text(),
-                    "never changes", "{} reads differently from how it was committed", name_of(trigger));
+  findings_.require(
+      logged != nullptr && logged->saved_at && logged->missing == record.missing &&
+          encode(logged->accepted, newest_version).text() == encode(record.accepted, newest_version).text(),
+      "never changes", "{} reads differently from how it was committed", name_of(trigger));
   findings_.require(seen_.insert(trigger).second, "one record", "{} is read twice", name_of(trigger));
   findings_.require(ascend_and_are_merged(record.missing), "exact",
                     "the gaps of {} are not in order, or not merged", name_of(trigger));

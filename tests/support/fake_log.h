@@ -145,7 +145,7 @@ class FakeLog {
                      .run_page = PageNumber{1},
                      .first_page = first_page,
                      .dumps = dumps};
-    head = blobs.add(Bytes::join(std::array{encode(header_), encode(body)}));
+    head = blobs.add(Bytes::join(std::array{encode(header_, newest_version), encode(body, newest_version)}));
     blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
 
@@ -162,7 +162,8 @@ class FakeLog {
       parts.push_back(Bytes::copy_of(own));
     }
     const Bytes stored = store_pieces(pieces, parts, settings.detector);
-    const Bytes index = encode(PackIndex{PieceCoding::of(settings.detector).pack_format, std::move(pieces)});
+    const Bytes index =
+        encode(PackIndex{PieceCoding::of(settings.detector).pack_format, std::move(pieces)}, newest_version);
     return {blobs.add(Bytes::join(std::array{stored, index})), index.size(), checksum(index.view())};
   }
 

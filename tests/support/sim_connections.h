@@ -139,7 +139,7 @@ inline void SimWorld::transmit(Peer peer, MessageKind kind, Bytes body, std::spa
   }
   const NodeId to = socket->other->world->self_;
   loop().observe(static_cast<uint64_t>(checksum(body.view())) + kind + (uint64_t{to.value} << 32));
-  std::vector<Message> messages{{kind, std::move(body), Bytes::join(payload)}};
+  std::vector<Message> messages{{kind, std::move(body), Bytes::join(payload), version_of(peer)}};
   if (network_.tap) {
     network_.tap(self_, to, messages);
   }
@@ -150,6 +150,11 @@ inline void SimWorld::transmit(Peer peer, MessageKind kind, Bytes body, std::spa
   if (queued_bytes(peer) > network_.conditions.max_queued_bytes) {
     shut(*socket);
   }
+}
+
+inline FormatVersion SimWorld::version_of(Peer peer) const {
+  const Socket* const socket = find_open(peer);
+  return socket == nullptr ? spoken_ : std::min(spoken_, socket->other->world->spoken_);
 }
 
 inline size_t SimWorld::queued_bytes(Peer peer) const {

@@ -45,11 +45,11 @@ class SimNetwork;
 /// One life of a node or client. The network owns it, and keeps it after its death.
 class SimWorld final : public World, public SimProcess {
  public:
-  SimWorld(SimNetwork& network, SimLoop& loop, NodeId self)
-      : SimProcess(loop), network_(network), self_(self) {}
+  SimWorld(SimNetwork& network, SimLoop& loop, NodeId self, FormatVersion spoken)
+      : SimProcess(loop), network_(network), self_(self), spoken_(spoken) {}
   /// For a Branch.
   explicit SimWorld(SimWorld* parent)
-      : SimProcess(parent), network_(parent->network_), self_(parent->self_) {}
+      : SimProcess(parent), network_(parent->network_), self_(parent->self_), spoken_(parent->spoken_) {}
 
   NodeId self() const { return self_; }
   /// Kills the process. Its host closes its connections.
@@ -67,6 +67,7 @@ class SimWorld final : public World, public SimProcess {
   bool is_open(Peer peer) const override { return find_open(peer) != nullptr; }
   void close(Peer peer) override;
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> payload) override;
+  FormatVersion version_of(Peer peer) const override;
   size_t queued_bytes(Peer peer) const override;
   /// Ignores the advice, so that light loads also meet work that is done later.
   void offload(Worker /*worker*/, const std::function<void()>& work) override {
@@ -109,6 +110,7 @@ class SimWorld final : public World, public SimProcess {
 
   SimNetwork& network_;
   NodeId self_;
+  FormatVersion spoken_;  ///< The highest version that it offers.
   std::vector<SimWorld*> branches_;
   std::set<Peer> dialled_;  ///< Open, or being dialled.
   std::set<Peer> kept_open_;
@@ -119,10 +121,10 @@ class SimWorld final : public World, public SimProcess {
 
 class SimNetwork {
  public:
-  /// `config` must outlive the network. Only its list of nodes matters.
+  /// `config` must outlive the network. Only its list of nodes and its format matter.
   SimNetwork(SimLoop& loop, const Config& config) : loop_(loop) {
     for (const Node& node : config.nodes) {
-      places_.push_back({node.name, &hosts_[node.host]});
+      places_.push_back({node.name, &hosts_[node.host], config.format.value_or(newest_version)});
     }
   }
 
@@ -135,10 +137,13 @@ class SimNetwork {
   SimWorld& start(NodeId node) {
     Place& place = places_.at(node.value);
     PLUCK_CHECK(place.world == nullptr || !place.world->alive());
-    place.world = &worlds_.emplace_back(*this, loop_, node);
+    place.world = &worlds_.emplace_back(*this, loop_, node, place.spoken);
     place.powered = true;
     return *place.world;
   }
+  /// The highest version that the node or client offers, from its next life on.
+  void set_spoken(NodeId node, FormatVersion version) { places_.at(node.value).spoken = version; }
+  FormatVersion spoken(NodeId node) const { return places_.at(node.value).spoken; }
   /// The node's latest life.
   SimWorld& world(NodeId node) const { return *places_.at(node.value).world; }
   const std::string& name(NodeId node) const { return places_.at(node.value).name; }
@@ -186,6 +191,7 @@ class SimNetwork {
   struct Place {
     std::string name;
     Host* host;
+    FormatVersion spoken = newest_version;
     SimWorld* world = nullptr;
     bool powered = true;
     Duration extra_delay{};

@@ -72,7 +72,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       firmly_retired_(head.firmly_retired) {
   state_.accounted_until = office.served_at.value_or(state_.accounted_until.value_or(head.written_at));
   doubt_earlier_releases(state_);
-  state_.version = std::max(state_.version, written_page_version);
+  state_.version = std::max(state_.version, stored_version);
   if (office.lineage) {
     state_.lineage = committed_state_.lineage = context.notes.complete(*office.lineage).recent();
   }
@@ -227,7 +227,7 @@ PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<G
 
 PageNumber LogWriter::append(DumpSaved dump, std::vector<Gap> missing) {
   const TriggerId trigger = dump.accepted.trigger;
-  PageDraft& draft = draft_with_room(encode(dump).size() + gap_bytes * missing.size());
+  PageDraft& draft = draft_with_room(encode(dump, stored_version).size() + gap_bytes * missing.size());
   draft.add_event({run_of(trigger), hooks_.detector_now(), std::move(dump)});
   add_saved(trigger, {}, std::move(missing));
   return draft_page_;

@@ -118,7 +118,7 @@ size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Ga
 
 PageDraft::Finished PageDraft::finish(PageNumber number) {
   static_assert(boost::pfr::tuple_size_v<PageBody> == 7);
-  Encoder events;
+  Encoder events{stored_version};
   events.put(body_.events);
   events.put(accepted_count_);
   accepted_.put(body_.packs);
@@ -130,7 +130,7 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
   last.put(body_.interim);
   if (!saved_triggers_.empty()) {
     accepted_.put(saved_triggers_.front());
-    accepted_.put_encoded(saved_.view().subspan(encode(saved_triggers_.front()).size()));
+    accepted_.put_encoded(saved_.view().subspan(encode(saved_triggers_.front(), stored_version).size()));
   }
   contents_.saved = set_of(saved_triggers_);
   for (const RunEvent& event : body_.events) {

@@ -41,9 +41,9 @@ class PageDraft {
 
   uint64_t serial_ = 1;  ///< For HeldList::draft.
   PageBody body_;        ///< But for `accepted` and `saved`, which are encoded while they are in the cache.
-  Encoder accepted_;
+  Encoder accepted_{stored_version};
   uint64_t accepted_count_ = 0;
-  Encoder saved_;
+  Encoder saved_{stored_version};
   std::vector<TriggerId> saved_triggers_;
   Saved last_saved_;  ///< For its memory.
   PageContents contents_;

@@ -33,7 +33,7 @@ void Candidacy::release(bool all, absl::FunctionRef<void(Peer, const Message&)> 
     const auto& [client, held] = entry;
     const bool is_due = all || world_.now() >= held.since + longest_hold;
     if (is_due) {
-      pass_on(client, {Hello::kind, encode(held.hello)});
+      pass_on(client, {Hello::kind, encode(held.hello, newest_version)});
     }
     return is_due;
   });

@@ -157,7 +157,7 @@ std::optional<Office> Standby::next_claim() {
 /// Nodes and readers of an earlier version cannot read the pages that this one writes. So in a log that has
 /// none of those yet, it takes over only if no older standby has.
 bool Standby::leaves_it_to_older_nodes() const {
-  return office_->head && follower_.ledger().header.state.version < written_page_version &&
+  return office_->head && follower_.ledger().header.state.version < stored_version &&
          context_.world.now() < vacant_since_ + older_nodes_precedence;
 }
 

@@ -38,7 +38,7 @@ void LogPrefix::note_archived(const ArchivedLog& archived) {
   runs.insert(std::ranges::lower_bound(runs, ended.run, {}, &ArchivedRun::run), ended);
   size_t bytes = 0;
   const auto too_old = std::find_if(runs.rbegin(), runs.rend(), [&](const ArchivedRun& each) {
-    bytes += encode(each).size();
+    bytes += encode(each, stored_version).size();
     return bytes > max_archived_runs_bytes;
   });
   runs.erase(runs.begin(), too_old.base());

@@ -6,12 +6,6 @@ namespace {
 constexpr size_t most_joined_bytes = 8U << 10;
 constexpr size_t message_overhead = 256;
 
-/// Decisions go into the log as they are encoded here.
-Bytes as_for_a_page(const Bytes& body, FormatVersion version) {
-  const std::optional<Submit> submit = decode<Submit>(body.view(), version);
-  return submit ? encode(*submit, written_page_version) : Bytes();
-}
-
 }  // namespace
 
 bool InboxItem::extend(const Message& submit) {
@@ -26,12 +20,6 @@ bool InboxItem::extend(const Message& submit) {
 
 void InboxItem::decode(const Config& config) {
   content = std::monostate{};
-  if (kind == Submit::kind && version != written_page_version) {
-    for (Bytes& body : bodies) {
-      body = as_for_a_page(body, version);
-    }
-    version = written_page_version;
-  }
   std::vector<Candidate> candidates;
   const auto read = [&](const Bytes& body) {
     return read_candidates(body.view(), *settings, config, candidates);

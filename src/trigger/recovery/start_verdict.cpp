@@ -233,7 +233,7 @@ StartVerdict reach_verdict(const Evidence& evidence, const LogSide& side, EraId 
     plan.saves_unsaved = next.bequest->is_whole;
     plan.excluded = next.bequest->excluded;
   }
-  plan.digest = checksum(encode(plan.next_run).view(), plan.digest);
+  plan.digest = checksum(encode(plan.next_run, stored_version).view(), plan.digest);
   next.bequest = next.bequest.value_or(Bequest{});
   next.bequest->plan = plan.digest;
   return {UnknownEnd{*cause, plan.last, plan.next_run.value_or(RunNumber{})}, plan, next};

@@ -92,7 +92,7 @@ std::vector<std::string> unreadable_files(const Surveys& surveys, const NoteWatc
 SalvagePlan plan_to_give_up(std::span<const Witness> given_up, const Lineage& history, const BlobId& last,
                             std::span<const std::string> unreadable) {
   SalvagePlan plan;
-  Encoder shown;
+  Encoder shown{stored_version};
   shown.put(last);
   for (const Witness& each : given_up) {
     plan.given_up.push_back(fmt::format("{} {}", each.name, each.objection_to(history)));

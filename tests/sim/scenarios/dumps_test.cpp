@@ -177,7 +177,7 @@ TEST_P(Dumps, KeepTheirHitsWithoutRepeatingThem) {
   const Hit hit{LinkId{0}, trial.loop.clock(), 1'000'000};
   const Attempt& attempt = draining(trial, dump(1s, ActiveModules{std::vector(500, hit)}));
   const OpenDump open = trial.ledger.state().dumps.open.at(0);
-  EXPECT_LT(encode(open).size(), 500);
+  EXPECT_LT(encode(open, newest_version).size(), 500);
   trial.await("its page to be freed", [&] { return trial.ledger.state().first_page > open.accepted_in; });
   lose_trigger_nodes_and_etcd();
   const Attempt& retry = trial.submit(attempt.decision, 1);

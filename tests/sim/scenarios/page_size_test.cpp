@@ -23,7 +23,7 @@ class Shredder {
         }
         reported_->insert(reported_->end(), part.gaps.begin(), part.gaps.end());
       }
-      messages.front().body = encode(done);
+      messages.front().body = encode(done, newest_version);
     });
   }
 

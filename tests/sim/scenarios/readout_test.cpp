@@ -20,7 +20,7 @@ TEST_P(Scenario, AnImpossibleClockReadingIsIgnored) {
     tap(from, to, messages);
     dispatch<Kept>(Message(messages.front()), [&](Kept kept) {
       kept.clock = DetectorTime::min();
-      messages.push_back({Kept::kind, encode(kept)});
+      messages.push_back({Kept::kind, encode(kept, newest_version)});
     });
   };
   trial.run_for(1s);

@@ -219,7 +219,7 @@ TEST_P(Scenario, AReportOfAnEarlierEpochDoesNotFinishTheJobThatNowHasItsNumber) 
         late = report;
         messages.clear();
       } else if (report.epoch > late->epoch && report.number == late->number) {
-        messages.insert(messages.begin(), Message{JobDone::kind, encode(*late)});
+        messages.insert(messages.begin(), Message{JobDone::kind, encode(*late, newest_version)});
         has_arrived = true;
       }
     });

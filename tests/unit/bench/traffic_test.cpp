@@ -89,7 +89,7 @@ std::vector<std::pair<double, ModuleId>> popularity(const Arrivals& arrivals) {
 std::vector<std::string> encoded(const Arrivals& arrivals) {
   std::vector<std::string> texts;
   for (const Arrival& arrival : arrivals) {
-    texts.emplace_back(encode(arrival).text());
+    texts.emplace_back(encode(arrival, newest_version).text());
   }
   return texts;
 }

@@ -117,7 +117,7 @@ class Port final : public World {
         reply.stored_sizes.push_back(bytes.size());
       }
     }
-    Reply sent{peer, {Fetched::kind, encode(reply), Bytes::join(payload)}};
+    Reply sent{peer, {Fetched::kind, encode(reply, newest_version), Bytes::join(payload)}};
     if (is_on_own_host(peer)) {
       loopback_.push_back(std::move(sent));
     } else if (narrow.contains(peer)) {

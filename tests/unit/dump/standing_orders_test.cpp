@@ -13,7 +13,7 @@ TEST(StandingOrders, ThoseOfVersion4AreRead) {
   const Bytes encoded = Bytes::copy_of(
       absl::HexStringToBytes("0b0c03284d018080a0bbd29df1fa310102028180808058090101080080a0be819501"
                              "82808080580901010401010204d00f807d8080f985d404"));
-  Encoder sealed;
+  Encoder sealed{stored_version};
   sealed.put(checksum(encoded.view()));
   sealed.put(encoded);
   const Config config = small_detector();

@@ -189,7 +189,7 @@ TEST(ShareGaps, ThoseOfManyVolumesAreReportedInTurn) {
   }
   reports.shares.front().contents->gaps.resize(1);
   fit_in_one_message(reports.shares);
-  EXPECT_LT(encode(reports).size(), max_body_bytes);
+  EXPECT_LT(encode(reports, newest_version).size(), max_body_bytes);
   for (const ShareReport& report : reports.shares) {
     const RunNumber run = run_of(report.share.volume);
     EXPECT_EQ(report.contents.has_value(), run == RunNumber{1} || run == RunNumber{4});

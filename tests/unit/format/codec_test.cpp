@@ -16,16 +16,16 @@ Submit sample_batch() {
 }
 
 TEST(Codec, ValuesComeBackUnchanged) {
-  const Bytes bytes = encode(sample_batch());
+  const Bytes bytes = encode(sample_batch(), newest_version);
   const Submit back = decode<Submit>(bytes.view()).value();
   ASSERT_EQ(back.submissions.size(), 3);
   EXPECT_EQ(back.submissions[1].decision.t, detector_time(1'799'145'299'001'250'000));
   EXPECT_EQ(std::get<ActiveModules>(back.submissions[2].decision.selector).hits.at(0).charge, -812);
-  EXPECT_EQ(encode(back).text(), bytes.text());
+  EXPECT_EQ(encode(back, newest_version).text(), bytes.text());
 }
 
 TEST(Codec, EveryTruncationIsRefused) {
-  const Bytes bytes = encode(sample_batch());
+  const Bytes bytes = encode(sample_batch(), newest_version);
   for (size_t length = 0; length < bytes.size(); ++length) {
     EXPECT_FALSE(decode<Submit>(bytes.view().first(length))) << length;
   }
@@ -36,9 +36,9 @@ TEST(Codec, TrailingBytesAreRefused) {
 }
 
 TEST(Codec, NumbersOutOfRangeAreRefused) {
-  EXPECT_FALSE(decode<uint8_t>(encode(256U).view()));
-  EXPECT_FALSE(decode<GapReason>(encode(5U).view()));
-  EXPECT_FALSE(decode<std::vector<Job>>(encode(uint64_t{1} << 60).view()));
+  EXPECT_FALSE(decode<uint8_t>(encode(256U, newest_version).view()));
+  EXPECT_FALSE(decode<GapReason>(encode(5U, newest_version).view()));
+  EXPECT_FALSE(decode<std::vector<Job>>(encode(uint64_t{1} << 60, newest_version).view()));
 }
 
 struct Earlier {

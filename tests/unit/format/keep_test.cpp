@@ -18,7 +18,7 @@ TEST(Keep, FitsAMessageWithAllTheWindowsThatAdmissionAllows) {
       ranges.push_back({at, at + step});
     }
   }
-  EXPECT_LE(encode(keep).size(), max_body_bytes);
+  EXPECT_LE(encode(keep, newest_version).size(), max_body_bytes);
 }
 
 }  // namespace

@@ -24,14 +24,14 @@ PageBody some_body() {
 TEST(Page, ShowsTheEntriesOfItsBodyOneAtATime) {
   const PageBody body = some_body();
   PageBody seen{.events = body.events, .packs = body.packs};
-  EXPECT_TRUE(Page{.encoded_body = encode(body)}.for_each_entry(
+  EXPECT_TRUE(Page{.encoded_body = encode(body, newest_version)}.for_each_entry(
       [&](const Accepted& accepted) { seen.accepted.push_back(accepted); },
       [&](const Saved& saved) { seen.saved.push_back(saved); }));
-  EXPECT_EQ(encode(seen).text(), encode(body).text());
+  EXPECT_EQ(encode(seen, newest_version).text(), encode(body, newest_version).text());
 }
 
 TEST(Page, ThatIsCutShortAnywhereIsMalformed) {
-  const Bytes whole = encode(some_body());
+  const Bytes whole = encode(some_body(), newest_version);
   for (size_t size = 0; size < whole.size(); ++size) {
     const Page page{.encoded_body = whole.slice(0, size)};
     EXPECT_FALSE(page.for_each_entry([](const Accepted&) {}, [](const Saved&) {})) << size;

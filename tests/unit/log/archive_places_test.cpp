@@ -38,7 +38,7 @@ TEST(ArchivePlaces, ThePairsThatWereUsedLeastLatelyAreForgotten) {
     note_archived(state, RunNumber{run}, {{1, "/a"}, {2, "/b"}});
     note_archived(state, RunNumber{run + 1}, {{1, "/a"}, {run + 2, std::string(100, 'x')}});
   }
-  EXPECT_LE(encode(state.archives).size(), max_archive_places_bytes);
+  EXPECT_LE(encode(state.archives, newest_version).size(), max_archive_places_bytes);
   EXPECT_NE(folders_of(state, RunNumber{1}), Paths{});
   EXPECT_EQ(folders_of(state, RunNumber{2}), Paths{});
   EXPECT_NE(folders_of(state, RunNumber{900}), Paths{});

@@ -82,7 +82,8 @@ TEST(PayloadLoans, OnlyTheNamedArenaIsMappedAndOnlyItsBytesAreLent) {
   const ArenaName name = PayloadArena::current()->name();
   End end;
   const auto takes = [&]<class Body>(const Body& body) {
-    return end.loans.receive({Body::kind, encode(body)}, end.sender(), [](const Message& /*message*/) {});
+    return end.loans.receive({Body::kind, encode(body, newest_version)}, end.sender(),
+                             [](const Message& /*message*/) {});
   };
   EXPECT_TRUE(takes(OfferArena{.arena = {name.process, name.descriptor, name.token + 1}}));
   EXPECT_TRUE(takes(OfferArena{.arena = {name.process, 1, name.token}}));

@@ -74,7 +74,7 @@ class ReadoutRig : public HeapRings, private World {
   /// Whether the node accepts the message.
   template <class Body>
   bool hand_over(const Body& body) {
-    return node_->on_message(builder, {Body::kind, encode(body)});
+    return node_->on_message(builder, {Body::kind, encode(body, newest_version)});
   }
   template <class Body>
   bool deliver(const Body& body) {

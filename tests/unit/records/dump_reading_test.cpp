@@ -135,7 +135,7 @@ class DumpTest : public testing::Test, public FakeLog {
  private:
   BlobRef store(DumpManifest& manifest, const LinkStretch& stretch) {
     merge_gaps(manifest.gaps);
-    const BlobRef blob = blobs.add(encode(manifest));
+    const BlobRef blob = blobs.add(encode(manifest, newest_version));
     needed_for[blob.id] = stretch;
     return blob;
   }

@@ -184,8 +184,9 @@ TEST(Identity, AFolderThatHasLostItsStampIsKnownByItsNewestPage) {
   for (const uint64_t era : {1, 2}) {
     SimulatedStorage storage("ab");
     const PageHeader header{.state = {.lineage = lineage_of(era)}};
-    storage.await<BlobRef>(
-        [&](BlobStore& store, auto done) { store.put(page_at(1, 1), {encode(header)}, done); });
+    storage.await<BlobRef>([&](BlobStore& store, auto done) {
+      store.put(page_at(1, 1), {encode(header, newest_version)}, done);
+    });
     storage.restart(0, [](SimDisk& disk) {
       std::erase_if(disk.files, [](const auto& file) { return file.first.starts_with("stamp"); });
     });

@@ -118,7 +118,8 @@ class SimulatedStorage {
       return static_cast<std::byte>(state >> 56);
     });
     // A folder that has lost its stamp is known by this.
-    const Bytes header = encode(PageHeader{.state = {.lineage = leader->orders.value().lineage}});
+    const Bytes header =
+        encode(PageHeader{.state = {.lineage = leader->orders.value().lineage}}, newest_version);
     if (label.kind != BlobKind::pack && size > header.size()) {
       std::ranges::copy(header.view(), bytes.data());
     }

@@ -11,10 +11,11 @@ namespace {
 
 void answer_all(Paths& paths, Colleagues& colleagues) {
   for (; !paths.probed.empty(); paths.probed.pop_back()) {
-    ASSERT_TRUE(colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{})}));
+    ASSERT_TRUE(
+        colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{}, newest_version)}));
   }
   for (; !paths.echoed.empty(); paths.echoed.pop_back()) {
-    ASSERT_TRUE(colleagues.on_message(paths.echoed.back(), {Echo::kind, encode(Echo{})}));
+    ASSERT_TRUE(colleagues.on_message(paths.echoed.back(), {Echo::kind, encode(Echo{}, newest_version)}));
   }
 }
 

@@ -17,8 +17,8 @@ TEST(NoteWatch, LearnsFromANoteTheErasThatAPageNoLongerLists) {
   Paths paths;
   NoteWatch notes(paths, config);
   EXPECT_EQ(notes.complete(whole.recent()).eras.size(), max_eras);
-  ASSERT_TRUE(
-      notes.on_message(peer_of(config.nodes.front()), {Noted::kind, encode(Noted{.note = HostNote{whole}})}));
+  ASSERT_TRUE(notes.on_message(peer_of(config.nodes.front()),
+                               {Noted::kind, encode(Noted{.note = HostNote{whole}}, newest_version)}));
   EXPECT_EQ(notes.complete(whole.recent()).eras, whole.eras);
 }
 

@@ -83,8 +83,8 @@ TEST_F(Stages, AnIdleClusterNamesNobody) {
 
 TEST_F(Stages, TheirPartOfAStatusStaysSmallWithManyHosts) {
   work(5s, 200ms);
-  EXPECT_LT(encode(meter.slowest(now)).size(), 150);
-  EXPECT_LT(encode(meter.times()).size(), 25'000);
+  EXPECT_LT(encode(meter.slowest(now), newest_version).size(), 150);
+  EXPECT_LT(encode(meter.times(), newest_version).size(), 25'000);
 }
 
 }  // namespace
