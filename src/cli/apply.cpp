@@ -1,10 +1,12 @@
 // pluck apply
+#include "check/format_change.h"
 #include "cli/command_line.h"
 #include "client/client.h"
 #include "client/lockout.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
+#include "config/parse.h"
 #include "core/wording.h"
 #include "launch/own_state.h"
 #include "logbook/logbook_calls.h"
@@ -58,6 +60,17 @@ void update_copy(Config config, const std::filesystem::path& file) {
   }
 }
 
+void tell_of_format(FormatVersion before, FormatVersion after) {
+  if (after == before) {
+    fmt::print(stderr, "Applied. The cluster's format stays {}.\n", after);
+  } else {
+    fmt::print(stderr,
+               "Applied. The log has format {} from now on. Each host's nodes speak it after the host's next "
+               "`pluck down` and `pluck up`.\n",
+               after);
+  }
+}
+
 Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyOptions options) {
   // A mistake in the file is told at once, and not after a wait for the leader.
   PLUCK_TRY(read_proposal(own, file));
@@ -80,6 +93,10 @@ Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyO
     print(difference, options.json);
   }
   PLUCK_TRY(check_all_live(proposal->differences));
+  const bool changes_format = std::ranges::any_of(proposal->differences, &Difference::is_format);
+  if (const auto asked = format_in(proposal->config.source.text); asked && changes_format) {
+    PLUCK_TRY(check_format_change(*in_force, *asked));
+  }
   if (proposal->differences.empty()) {
     fmt::print(stderr, "The file does not differ from the configuration in force.\n");
     if (!options.dry_run) {
@@ -90,7 +107,12 @@ Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyO
     PLUCK_TRY(client);
     PLUCK_TRY((*client)->command(Reconfigure{checksum_of(logged->source), configured_by(proposal->config)}));
     update_copy(proposal->config, file);
-    fmt::print(stderr, "Applied. It holds from the next `pluck run start` or `pluck run roll`.\n");
+    if (!changes_format || proposal->differences.size() > 1) {
+      fmt::print(stderr, "Applied. It holds from the next `pluck run start` or `pluck run roll`.\n");
+    }
+    if (changes_format) {
+      tell_of_format(format_of(*in_force), format_of(proposal->config));
+    }
   }
   return {};
 }

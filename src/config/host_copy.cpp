@@ -44,7 +44,7 @@ struct Contents {
 };
 
 struct Envelope {
-  FormatVersion version = stored_version;
+  FormatVersion version = 0;  ///< The cluster's format, as far as the host knows.
   Checksum sum{};
   Bytes contents;
 };
@@ -67,7 +67,11 @@ std::vector<fs::path> all_copies(const fs::path& dir) {
   return copies;
 }
 
-std::optional<Contents> read_contents(const fs::path& path) {
+struct Stored : Contents {
+  FormatVersion version = 0;
+};
+
+std::optional<Stored> read_contents(const fs::path& path) {
   const std::ifstream stream(path, std::ios::binary);
   if (!stream) {
     return std::nullopt;
@@ -78,10 +82,11 @@ std::optional<Contents> read_contents(const fs::path& path) {
     spdlog::warn("{} is damaged, and is not used", path.native());
     return std::nullopt;
   }
-  return decode<Contents>(envelope->contents.view(), envelope->version);
+  std::optional<Contents> contents = decode<Contents>(envelope->contents.view(), envelope->version);
+  return contents ? std::optional(Stored{std::move(*contents), envelope->version}) : std::nullopt;
 }
 
-std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const fs::path& file) {
+std::optional<HostCopy> open_copy(Stored contents, const fs::path& dir, const fs::path& file) {
   // A copy that has moved with its cluster must not lead back to the folders that it left.
   const fs::path origin = contents.dir == dir ? fs::path(contents.file) : file;
   Result<Config> config = parse_source(contents.source, origin, dir);
@@ -90,6 +95,7 @@ std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const 
     return std::nullopt;
   }
   config->standing = contents.standing;
+  config->format = std::clamp(contents.version, oldest_spoken_version, newest_version);
   return HostCopy{std::move(*config),
                   std::move(contents.settled),
                   {contents.file, contents.dir, contents.folder_number, contents.machine}};
@@ -164,7 +170,7 @@ std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text)
 /// On a full disk, an ended copy of the same source can still be put back in force.
 bool revive(const fs::path& copy, const ConfigSource& source) {
   const fs::path ended = fs::path(copy).replace_extension(ended_suffix);
-  const std::optional<Contents> contents = read_contents(ended);
+  const std::optional<Stored> contents = read_contents(ended);
   return contents && checksum_of(contents->source) == checksum_of(source) &&
          rename(ended.c_str(), copy.c_str()) == 0;
 }
@@ -212,14 +218,14 @@ std::string full_path_of(const fs::path& config_file) {
 }
 
 std::optional<HostCopy> copy_in_force(const fs::path& dir, const fs::path& file) {
-  std::optional<Contents> contents = read_contents(copy_path(dir, file));
+  std::optional<Stored> contents = read_contents(copy_path(dir, file));
   return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
 }
 
 std::optional<HostCopy> trace_copy_in_force(const fs::path& file, const std::string& text) {
   const std::string full_path = full_path_of(file);
   for (const fs::path& dir : likely_dirs(full_path, text)) {
-    std::optional<Contents> contents = read_contents(copy_path(dir, file));
+    std::optional<Stored> contents = read_contents(copy_path(dir, file));
     if (std::error_code ignored;
         contents && contents->file == full_path && fs::weakly_canonical(dir, ignored) == contents->dir) {
       const fs::path found = contents->dir;
@@ -247,7 +253,7 @@ std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
     return fs::last_write_time(copy, ignored);
   };
   const auto latest = std::ranges::max_element(copies, {}, written);
-  std::optional<Contents> contents = latest != copies.end() ? read_contents(*latest) : std::nullopt;
+  std::optional<Stored> contents = latest != copies.end() ? read_contents(*latest) : std::nullopt;
   return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
 }
 
@@ -257,7 +263,7 @@ std::optional<LinkedCopy> linked_copy(const fs::path& file, const fs::path& pres
     for (const fs::path& dir : {linked, present_dir / linked.filename()}) {
       for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
         const fs::path path = copy_path(dir, file).replace_extension(suffix);
-        std::optional<Contents> contents = read_contents(path);
+        std::optional<Stored> contents = read_contents(path);
         if (!contents || contents->file != full_path_of(file)) {
           continue;
         }
@@ -306,8 +312,8 @@ Result<> store_copy(const Config& config, const fs::path& file) {
     if (config.standing != Standing::in_force) {
       contents.settled = latest_copy(config.dir, file).value_or(HostCopy{}).settled;
     }
-    const Bytes bytes = encode(contents, stored_version);
-    const Envelope envelope{.sum = checksum(bytes.view()), .contents = bytes};
+    const Bytes bytes = encode(contents, format_of(config));
+    const Envelope envelope{format_of(config), checksum(bytes.view()), bytes};
     const fs::path path = copy_path(config.dir, file);
     if (Result<> written = replace_file(path, encode(envelope, stored_version).text());
         !written && !revive(path, config.source)) {

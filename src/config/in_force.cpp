@@ -62,6 +62,9 @@ Result<LoadedConfig> find_config(const fs::path& file) {
     PLUCK_TRY(config);
     PLUCK_TRY(check_not_taken_away(copy->origin, *config));
     config->standing = copy->settled.empty() ? Standing::first_proposal : Standing::proposal;
+    if (!copy->settled.empty() || !config->format) {
+      config->format = std::max(config->format, copy->config.format);
+    }
     return LoadedConfig{std::move(*config)};
   }
   // A new host, or a machine that only runs clients, cannot tell from the file what ports the nodes have
@@ -72,6 +75,8 @@ Result<LoadedConfig> find_config(const fs::path& file) {
   if (const auto known = inquire(*config, inquiry_limit, knows_past); known && must_follow(*config, *known)) {
     config = config_from(*known, *config, file);
     PLUCK_TRY(config);
+  } else if (known) {
+    config->format = format_after(*known, *config);
   }
   return LoadedConfig{std::move(*config)};
 }
@@ -86,7 +91,14 @@ Result<Config> config_from(const KnownConfiguration& known, const Config& own, c
     return failure("this program cannot read the cluster's configuration: {}", config.error().message);
   }
   config->standing = known.standing;
+  config->format = format_after(known, own);
   return config;
+}
+
+FormatVersion format_after(const KnownConfiguration& known, const Config& own) {
+  // A leader that has raised the format speaks the earlier one until it restarts, and that has no such field.
+  const FormatVersion told = std::max(known.format, format_in(known.source.text).value_or(0));
+  return std::min(own.standing == Standing::in_force ? std::max(told, format_of(own)) : told, newest_version);
 }
 
 bool must_follow(const Config& own, const KnownConfiguration& known) {
@@ -108,6 +120,7 @@ Result<Proposal> read_proposal(const Config& in_force, const fs::path& file) {
   PLUCK_TRY(proposed);
   const Result<ParsedConfig> present = parse_values(in_force.source, file, in_force.dir);
   PLUCK_TRY(present);
+  proposed->config.format = std::max(proposed->config.format.value_or(0), format_of(in_force));
   return Proposal{std::move(proposed->config), compare(present->values, proposed->values)};
 }
 

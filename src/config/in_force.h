@@ -25,6 +25,10 @@ Result<LoadedConfig> find_config(const std::filesystem::path& file);
 Result<Config> config_from(const KnownConfiguration& known, const Config& own,
                            const std::filesystem::path& file);
 
+/// The cluster's format, once a host has had this answer. Its own counts only if a leader has worked with it,
+/// since a host that knows of no past takes the cluster for new, and a file may not have been taken up (C4).
+FormatVersion format_after(const KnownConfiguration& known, const Config& own);
+
 /// Whether a host must give up its own configuration for the answer. It cannot work with a cluster of another
 /// shape, and a host that knows nothing of the cluster's past may have numbered the nodes wrongly.
 bool must_follow(const Config& own, const KnownConfiguration& known);
@@ -35,7 +39,8 @@ struct Difference {
   std::string proposed;
 
   /// Whether `pluck apply` can take it into use while the cluster runs.
-  bool is_live() const { return key.starts_with("selection."); }
+  bool is_live() const { return key.starts_with("selection.") || is_format(); }
+  bool is_format() const { return key == "cluster.format"; }
 };
 
 /// Whether the two differ in more than `pluck apply` can change.

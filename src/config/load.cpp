@@ -68,12 +68,20 @@ void check_detector(Section& section, const Config& config) {
   }
 }
 
+std::optional<FormatVersion> read_format(Section& cluster) {
+  if (!cluster.has("format")) {
+    return std::nullopt;
+  }
+  return cluster.integer("format", {oldest_spoken_version, newest_version});
+}
+
 void read_cluster(Section& section, Config& config) {
   config.dir = section.folder("dir", section.text("dir", "state"));
   config.layout = static_cast<LinkLayout>(section.choice("layout", {"by_module", "striped"}, 0));
   config.credit_bytes = section.integer("credit_bytes", {0, int64_t{1} << 40}, 0);
   config.storage_quota_bytes = section.integer("storage_quota_bytes", {0, int64_t{1} << 60}, 0);
   config.same_disk = section.flag("same_disk", false);
+  config.format = read_format(section);
 }
 
 LinkFault read_fault(Section& section, const Geometry& detector) {
@@ -249,6 +257,15 @@ Result<Duration> clock_offset_in(std::string_view text) {
   Document document(text, {});
   const Duration offset = read_clock_offset(document.root().section("links"));
   return document.verdict().map([&] { return offset; });
+}
+
+std::optional<FormatVersion> format_in(std::string_view text) {
+  if (!check_nesting(text, {})) {
+    return std::nullopt;
+  }
+  Document document(text, {});
+  const std::optional<FormatVersion> format = read_format(document.root().section("cluster"));
+  return document.verdict() ? format : std::nullopt;
 }
 
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,

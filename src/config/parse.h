@@ -8,6 +8,7 @@
 
 #include "core/config.h"
 #include "core/result.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -27,6 +28,8 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
                                   const std::optional<std::filesystem::path>& dir);
 /// For a file that was in force once, and whose other keys may mean nothing on this machine.
 Result<Duration> clock_offset_in(std::string_view text);
+/// Its cluster.format, if it has one that this program knows.
+std::optional<FormatVersion> format_in(std::string_view text);
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
                             const std::optional<std::filesystem::path>& dir = std::nullopt);
 

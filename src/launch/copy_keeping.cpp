@@ -116,7 +116,9 @@ std::optional<Result<Config>> await_replacement(const Host& host, const fs::path
       if (host_must_follow(own, *known, file)) {
         return config_from(*known, own, file);
       }
-      const Result<> marked = mark_in_force(own, file);
+      Config confirmed = own;
+      confirmed.format = format_after(*known, own);
+      const Result<> marked = mark_in_force(confirmed, file);
       return marked ? std::nullopt : std::optional<Result<Config>>(tl::unexpected(marked.error()));
     }
     const std::optional<Config> edit = waiting_edit(own, file);
@@ -158,7 +160,9 @@ Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration li
     if (known && host_must_follow(*config, *known, file)) {
       config = config_from(*known, *config, file);
       PLUCK_TRY(config);
-    } else if (!known && would_shut_out_others(*config, earlier->config)) {
+    } else if (known) {
+      config->format = format_after(*known, *config);
+    } else if (would_shut_out_others(*config, earlier->config)) {
       config = earlier->config;
     }
   }
@@ -191,10 +195,14 @@ Result<> put_in_force(const Host& host, const fs::path& file) {
 Result<> mark_in_force(const Config& config, const fs::path& file) {
   // `pluck apply` may have replaced the copy since `config` was read.
   std::optional<HostCopy> copy = copy_in_force(config.dir, file);
-  if (!copy || copy->config.standing == Standing::in_force) {
+  if (!copy) {
     return {};
   }
-  copy->config.standing = Standing::in_force;
+  const bool was_in_force = std::exchange(copy->config.standing, Standing::in_force) == Standing::in_force;
+  if (was_in_force && format_of(config) <= format_of(copy->config)) {
+    return {};
+  }
+  copy->config.format = config.format;
   return store_copy(copy->config, file);
 }
 

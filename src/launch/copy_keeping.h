@@ -29,7 +29,8 @@ Result<> check_before_start(const Host& host, const std::filesystem::path& file)
 /// Makes the host's copy, unless one is in force.
 Result<> put_in_force(const Host& host, const std::filesystem::path& file);
 
-/// Notes that a leader has been seen to work with the host's copy. The next proposal inherits its places.
+/// Notes that a leader has been seen to work with the host's copy. The next proposal inherits its places
+/// and the format of `config`.
 Result<> mark_in_force(const Config& config, const std::filesystem::path& file);
 
 /// Waits on a thread of its own for the leader's word on the host's configuration. A host may have started

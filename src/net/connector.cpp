@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/configuration.h"
 #include "net/path_trial.h"
 #include "net/seats.h"
 
@@ -42,6 +43,7 @@ Result<> Connector::listen(NodeId self) {
   const Result<AddressBook::Addresses> addresses = listening_addresses(*config_, node);
   PLUCK_TRY(addresses);
   self_ = self;
+  handshake_.offer_at_most(format_of(*config_));
   for (const asio::ip::address& address : *addresses) {
     Result<Tcp::acceptor> acceptor = listen_at(io_, {address, node.port});
     PLUCK_TRY(acceptor);

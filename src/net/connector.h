@@ -29,7 +29,11 @@ class Connector {
 
   Result<> listen(NodeId self);
   /// Dials as the same node or client as `other`, without listening.
-  void act_like(const Connector& other) { self_ = other.self_; }
+  void act_like(const Connector& other) {
+    self_ = other.self_;
+    handshake_.offer_at_most(other.highest_offer());
+  }
+  FormatVersion highest_offer() const { return handshake_.highest_offer(); }
   // As in World.
   void keep_open(Peer peer);
   void dial_once(Peer peer);

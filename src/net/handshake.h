@@ -43,6 +43,9 @@ class Handshake {
   Handshake(const Config& config, std::string secret);
 
   void go_by(const Config& config);
+  /// A node offers no more than its cluster's format. So a client need not know that.
+  void offer_at_most(FormatVersion version) { greeting_.spoken.end = version + 1; }
+  FormatVersion highest_offer() const { return greeting_.spoken.end - 1; }
 
   /// `on_greeted` is called once the other end has shown that it speaks the protocol.
   Async<HandshakeOutcome> perform(Tcp::socket& socket, Side side, NodeId acceptor,

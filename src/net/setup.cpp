@@ -33,4 +33,14 @@ std::vector<Setting> shared_settings(const Config& config) {
           setting("the [[host]] tables", placement_of(config))};
 }
 
+Setting newest_format_setting() {
+  return {"the program's newest format", Checksum{newest_version}};
+}
+
+FormatVersion newest_format_of(const Setup& setup) {
+  constexpr FormatVersion last_that_does_not_tell = 5;
+  const auto told = std::ranges::find(setup.settings, newest_format_setting().key, &Setting::key);
+  return told != setup.settings.end() ? static_cast<FormatVersion>(told->value) : last_that_does_not_tell;
+}
+
 }  // namespace pluck

@@ -30,4 +30,8 @@ struct Setup {
 /// The settings that should be the same on every host, apart from those that the handshake insists on.
 std::vector<Setting> shared_settings(const Config& config);
 
+/// Tells which formats a node's program could take, since its greeting only offers the cluster's.
+Setting newest_format_setting();
+FormatVersion newest_format_of(const Setup& setup);
+
 }  // namespace pluck

@@ -84,9 +84,12 @@ class AsioWorld final : public SocketWorld {
   Result<> listen(const Config& config, NodeId self) {
     is_node_ = true;
     settings_ = shared_settings(config);
+    settings_.push_back(newest_format_setting());
     if (config.node(self).role != Role::trigger) {
-      started_with_ = {
-          .shape = shape_of(config), .standing = config.standing, .addresses = addresses_of(config)};
+      started_with_ = {.shape = shape_of(config),
+                       .standing = config.standing,
+                       .addresses = addresses_of(config),
+                       .format = format_of(config)};
     }
     if (config.node(self).role == Role::builder) {
       PayloadArena::enable();
@@ -153,7 +156,7 @@ class AsioWorld final : public SocketWorld {
 
   FormatVersion version_of(Peer peer) const override {
     const auto found = channels_.find(peer);
-    return found == channels_.end() ? newest_version : found->second->version;
+    return found == channels_.end() ? connector_.highest_offer() : found->second->version;
   }
 
   size_t queued_bytes(Peer peer) const override {

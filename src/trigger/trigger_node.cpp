@@ -273,7 +273,8 @@ class TriggerNode : public Machine {
                           KnownConfiguration{.source = ask.shape != shape_ ? own.source : ConfigSource{},
                                              .shape = shape_,
                                              .standing = own.standing,
-                                             .addresses = addresses_});
+                                             .addresses = addresses_,
+                                             .format = format_of(own)});
     }
   }
 

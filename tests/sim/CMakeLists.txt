@@ -3,6 +3,8 @@ find_package(GTest REQUIRED)
 
 pluck_library(sim pluck_archiver pluck_builder pluck_client pluck_link pluck_readout pluck_storage pluck_trigger)
 target_include_directories(pluck_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+set_source_files_properties(formats.cpp PROPERTIES COMPILE_DEFINITIONS
+                            PLUCK_GOLDEN_FILES="${PROJECT_SOURCE_DIR}/tests/golden/files")
 
 add_executable(simulate main/simulate.cpp)
 target_link_libraries(simulate PRIVATE pluck_sim CLI11::CLI11)

@@ -66,6 +66,7 @@ void trace_config(Trial& trial) {
       config.detector.modules, config.detector.links_per_module, config.nodes_of(Role::readout).size(),
       config.nodes_of(Role::builder).size(), config.nodes_of(Role::storage).size(), seconds(config.buffer),
       seconds(config.hold));
+  trial.loop.trace("the format is {}", format_of(config));
   for (const LinkFault& fault : config.simulation.faults) {
     trial.loop.trace("link {} has a fault of kind {} at {:.3f} s for {:.3f} s, with an offset of {:.3f} s",
                      fault.link, static_cast<int>(fault.kind), seconds(fault.start), seconds(fault.length),
@@ -118,8 +119,14 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   if (seed % 7 == 3) {
     limits.emplace(seed);
   }
-  const auto run = [&](const Config& config, const std::function<void(Trial&)>& body) {
+  const auto run = [&](Config config, const std::function<void(Trial&)>& body) {
+    if (seed % 11 == 1 || seed % 11 == 6) {
+      config.format = oldest_spoken_version;
+    }
     Trial trial(random.next(), config);
+    if (seed % 11 == 4 || seed % 11 == 9) {
+      mix_versions(trial.cluster, config, seed);
+    }
     trial.loop.tracer = tracer;
     const absl::Cleanup restore = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
     spdlog::set_default_logger(

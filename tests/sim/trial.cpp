@@ -25,6 +25,7 @@ Trial::Trial(uint64_t seed, Config cluster_config)
     if (const std::optional<BlobRef> head = Office::parse(value).value().head) {
       ledger.commit(*head);
       deletions.on_commit();
+      formats.on_commit();
     }
   };
   cluster.on_start = [this](const Node& started) {
@@ -41,6 +42,7 @@ void Trial::on_transmit(NodeId from, NodeId to, std::vector<Message>& messages) 
              message.kind, message.body.size(), message.payload.size());
   copies.on_transmit(from, to, message);
   bounds.on_transmit(from, to, message);
+  formats.on_transmit(message);
   faults.on_transmit(from, to, messages);
 }
 
@@ -59,6 +61,7 @@ const Attempt& Trial::submit(Decision decision, size_t sender) {
 void Trial::command(Action action) {
   loop.trace("operator gives a command of kind {}", action.index());
   answers.note_command(action);
+  formats.note_command(action);
   console.command(action, [this, action](const Result<>& result) { answers.check_command(action, result); });
 }
 

@@ -12,6 +12,7 @@
 #include "sim/bounds.h"
 #include "sim/deletions.h"
 #include "sim/faults.h"
+#include "sim/formats.h"
 #include "sim/records.h"
 #include "trigger/model/office.h"
 
@@ -57,6 +58,7 @@ class Trial {
   GapChecker gaps{loop, config, ledger, findings};
   RecordChecker records{loop, config, ledger, cluster.passes, findings};
   BoundsChecker bounds{loop, config, cluster.network, findings};
+  FormatChecker formats{config, ledger, findings};
   Faults faults{loop, config, cluster, {copies, answers, gaps}};
   Duration dump_every{};  ///< For all its Workloads. Zero for none.
   std::deque<Sender> senders;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "config/parse.h"
+
 namespace pluck {
 namespace {
 
@@ -15,6 +17,9 @@ bool fits(const SelectionSettings& selection, const Geometry& detector) {
 
 ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes)
     : own_(own), log_(log), in_force_(configured_by(own)) {
+  if (ledger.header.number == PageNumber{}) {
+    log_.change_state().version = format_of(own);
+  }
   if (!proposes && ledger.configured && ledger.configured->shape == in_force_.shape) {
     in_force_ = *ledger.configured;
     return;
@@ -26,6 +31,7 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
   if (ledger.configured) {
     keep_text_at_run_start(*ledger.configured);
   }
+  raise_format();
   restate();
 }
 
@@ -35,7 +41,8 @@ KnownConfiguration ConfigurationLog::known() const {
           .standing = Standing::in_force,
           .is_logged = true,
           .is_applied = in_force_.is_applied,
-          .addresses = addresses_of(own_)};
+          .addresses = addresses_of(own_),
+          .format = log_.state().version};
 }
 
 Result<> ConfigurationLog::apply(const Reconfigure& command) {
@@ -49,9 +56,18 @@ Result<> ConfigurationLog::apply(const Reconfigure& command) {
   spdlog::info("an operator has applied a new configuration");
   keep_text_at_run_start(std::exchange(in_force_, command.next));
   in_force_.is_applied = true;
+  raise_format();
   restate();
   applied_in_ = log_.state().configured_page;
   return {};
+}
+
+void ConfigurationLog::raise_format() {
+  if (const std::optional<FormatVersion> asked = format_in(in_force_.source.text);
+      asked > log_.state().version) {
+    spdlog::info("the cluster's format rises to {}", *asked);
+    log_.change_state().version = *asked;
+  }
 }
 
 void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {

@@ -26,6 +26,8 @@ class ConfigurationLog {
   void begin_run();
 
  private:
+  /// Only a configuration that is taken into force does that, and nothing lowers it (C4).
+  void raise_format();
   void keep_text_at_run_start(const Configured& earlier);
 
   const Config& own_;

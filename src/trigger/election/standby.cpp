@@ -15,7 +15,6 @@ constexpr Duration close_read_interval = 3ms;
 constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
-constexpr Duration older_nodes_precedence = 2s;
 /// The lost pages may have accepted a decision this far ahead. Once it is over, every one of theirs lies
 /// before the salvage, where a retry ends in `unknown`.
 constexpr Duration wait_before_salvage = max_lead + 250ms;
@@ -139,7 +138,6 @@ std::optional<Office> Standby::next_claim() {
                            .retired = head.state.retired});
   }
   const bool is_vacant = leader_has_failed(*office_);
-  vacant_since_ = is_vacant ? std::min(vacant_since_, context_.world.now()) : never;
   if (is_vacant && follower_.error() && follower_.error()->kind == Error::Kind::lost) {
     return claim_after_search(desired);
   }
@@ -147,18 +145,11 @@ std::optional<Office> Standby::next_claim() {
   gone_.clear();
   const bool can_lead = is_vacant && context_.blobs.can_store(BlobKind::page);
   is_rereading_ = is_rereading_ && can_lead;
-  if (!can_lead || !caught_up || leaves_it_to_older_nodes() || must_reread()) {
+  if (!can_lead || !caught_up || must_reread()) {
     return std::nullopt;
   }
   ++desired.epoch;
   return desired;
-}
-
-/// Nodes and readers of an earlier version cannot read the pages that this one writes. So in a log that has
-/// none of those yet, it takes over only if no older standby has.
-bool Standby::leaves_it_to_older_nodes() const {
-  return office_->head && follower_.ledger().header.state.version < stored_version &&
-         context_.world.now() < vacant_since_ + older_nodes_precedence;
 }
 
 bool Standby::must_reread() {

@@ -69,7 +69,6 @@ class Standby {
   void end_search();
   bool is_chosen_by(const Office& office) const;
   bool leader_has_failed(const Office& office);
-  bool leaves_it_to_older_nodes() const;
   void claim(const Office& desired);
   std::string activity() const;
 
@@ -90,7 +89,6 @@ class Standby {
   std::optional<Office> office_;      ///< The same, parsed.
   bool etcd_answers_ = false;
   Instant changed_at_;
-  Instant vacant_since_ = never;
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
   bool goes_last_ = false;

@@ -61,7 +61,8 @@ class EchoServer : Machine {
 };
 
 struct Client : Machine {
-  explicit Client(const Config& config) : world(SocketWorld::create(config, std::nullopt).value()) {
+  explicit Client(const Config& config, std::optional<NodeId> self = std::nullopt)
+      : world(SocketWorld::create(config, self).value()) {
     world->dial(server_id);
   }
 
@@ -362,12 +363,34 @@ TEST_F(SocketWorldTest, AnotherNodeAtTheDialledPortIsRefused) {
 TEST_F(SocketWorldTest, AnotherProtocolIsHungUpOn) {
   const EchoServer server(config);
   for (const Greeting& greeting : {Greeting{.magic = {}}, Greeting{.version = protocol_version + 1},
+                                   Greeting{.spoken = {2, oldest_spoken_version}},
                                    Greeting{.spoken = {newest_version + 1, newest_version + 3}}}) {
     RawClient raw(config);
     asio::write(raw.socket, asio::buffer(&greeting, sizeof greeting));
     EXPECT_EQ(raw.rest().size(), sizeof(Greeting));
   }
   EXPECT_EQ(server.opens, 0);
+}
+
+TEST_F(SocketWorldTest, ANodeOffersNoMoreThanItsClustersFormat) {
+  const auto spoken_between = [&](std::optional<FormatVersion> servers, std::optional<FormatVersion> diallers,
+                                  std::optional<NodeId> dialler) {
+    Config of_server = config;
+    Config of_dialler = config;
+    of_server.format = servers;
+    of_dialler.format = diallers;
+    const EchoServer server(of_server);
+    Client client(of_dialler, dialler);
+    EXPECT_TRUE(run_until(*client.world, client, [&] { return client.opens > 0; }));
+    EXPECT_EQ(client.world->branch("branch")->world().version_of(server_peer),
+              dialler ? format_of(of_dialler) : newest_version);
+    return client.world->version_of(server_peer);
+  };
+  EXPECT_EQ(spoken_between({}, {}, NodeId{1}), newest_version);
+  EXPECT_EQ(spoken_between(5, {}, NodeId{1}), 5);
+  EXPECT_EQ(spoken_between({}, 5, NodeId{1}), 5);
+  EXPECT_EQ(spoken_between(5, {}, std::nullopt), 5);
+  EXPECT_EQ(spoken_between({}, 5, std::nullopt), newest_version);
 }
 
 TEST_F(SocketWorldTest, ATakenPortIsNamed) {
