@@ -101,7 +101,9 @@ class Filler {
 template <class T>
 void describe(FormatVersion version, std::set<std::string>& lines) {
   std::string name = boost::core::demangle(typeid(T).name()).substr(std::size("pluck:"));
-  if constexpr (requires { T::kind; }) {
+  if constexpr (requires(T value) {
+                  { value.kind } -> std::same_as<const MessageKind&>;
+                }) {
     name += fmt::format(" {}", T::kind);
   }
   for (size_t alternative = 0, alternatives = 1; alternative < alternatives; ++alternative) {
