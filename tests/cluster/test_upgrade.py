@@ -89,8 +89,8 @@ def test_every_command_works_on_the_runs_of_an_earlier_version(configured, store
     assert cluster.verifies(4)
 
 
-def test_an_archive_a_freed_log_and_dumps_of_an_earlier_version(configured):
-    stored = stored_archive.ARCHIVED_4
+@pytest.mark.parametrize("stored", stored_archive.VERSIONS, ids=lambda stored: stored.suffix[1:])
+def test_an_archive_a_freed_log_and_dumps_of_an_earlier_version(configured, stored):
     cluster, said = configured(**stored_archive.LAYOUT), answers(stored)
     install(cluster, stored)
     pair = folders(cluster)

@@ -1,4 +1,4 @@
-"""The program of the last release, for tests of upgrades."""
+"""The programs of earlier releases, for tests of upgrades."""
 
 import contextlib
 import functools
@@ -12,9 +12,18 @@ THIS_VERSION = cluster.BINARY
 
 
 @functools.cache
-def last_release():
+def _build(**env):
     script = Path(__file__).parents[3] / "scripts" / "build-release"
-    return Path(os.environ.get("PLUCK_EARLIER_BINARY") or subprocess.check_output(script, text=True).strip())
+    return Path(subprocess.check_output(script, text=True, env={**os.environ, **env}).strip())
+
+
+def last_release():
+    return Path(os.environ.get("PLUCK_EARLIER_BINARY") or _build())
+
+
+def release_2f0afab():
+    """For the states that only its bugs leave behind. It cannot talk to this version."""
+    return _build(RELEASE="2f0afab")
 
 
 @contextlib.contextmanager

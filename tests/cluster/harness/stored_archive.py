@@ -17,6 +17,7 @@ from .stored_cluster import GOLDEN, keep, scratch_cluster
 from .waiting import eventually
 
 ARCHIVED_4 = GOLDEN / "archived.4"
+VERSIONS = [ARCHIVED_4, GOLDEN / "archived.5"]
 LAYOUT = {
     "detector": Detector(modules=2, sample_period_ns=100_000, buffer_s=2),
     "readouts": 1,

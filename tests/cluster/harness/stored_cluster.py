@@ -22,7 +22,8 @@ VERSION_1 = GOLDEN / "three-nodes.1"
 VERSION_2 = GOLDEN / "three-nodes.2"
 VERSION_3 = GOLDEN / "three-nodes.3"
 VERSION_4 = GOLDEN / "three-nodes.4"
-VERSIONS = [VERSION_1, VERSION_2, VERSION_3, VERSION_4]
+VERSION_5 = GOLDEN / "three-nodes.5"
+VERSIONS = [VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5]
 NO_DATA = shutil.ignore_patterns("ballast-*", "*.lock")
 LAYOUT = {"detector": Detector(modules=2, buffer_s=2), "readouts": 1, "builders": 1}
 
