@@ -52,6 +52,7 @@ all: configure
 test: all
 	@scripts/install-packages python package test
 	@scripts/build-release >/dev/null
+	@RELEASE=2f0afab scripts/build-release >/dev/null
 	@sync --file-system $(BUILD)
 	@$(MAKE) --no-print-directory --keep-going $(addprefix suite-,$(SUITES))
 

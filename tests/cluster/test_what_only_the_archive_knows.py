@@ -26,7 +26,7 @@ from harness.histories import (
     start_in_doubt,
 )
 from harness.known_bugs import known_bug, open_bug
-from harness.last_release import installed, last_release
+from harness.last_release import installed, release_2f0afab
 from harness.waiting import PATIENCE_S, eventually
 
 
@@ -51,7 +51,7 @@ def test_a_reader_whose_run_was_freed_under_it_waits_for_a_leaders_word(running)
 
 
 def test_a_pack_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade(running):
-    with installed(last_release()):
+    with installed(release_2f0afab()):
         cluster = running(**SMALL)
         save(cluster, "key", 3)
         cluster.stop_run()
@@ -71,7 +71,7 @@ def test_a_pack_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade
 
 
 def test_a_page_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade(running):
-    with installed(last_release()):
+    with installed(release_2f0afab()):
         cluster = running(**SMALL)
         save(cluster, "key", 3)
         cluster.stop_run()
@@ -96,7 +96,7 @@ def test_a_page_that_returns_is_kept_if_its_loss_was_accepted_before_the_upgrade
 
 
 def test_what_an_earlier_release_freed_is_answered_for_while_a_storage_node_is_down(running):
-    with installed(last_release()):
+    with installed(release_2f0afab()):
         cluster = running(**SMALL)
         assert cluster.results(line := decision("old", modules="all")) == ["saved"]
         cluster.stop_run()
@@ -138,7 +138,7 @@ def test_a_restored_run_is_not_archived_twice(configured):
 
 
 def restore_what_the_last_release_archived_as_a_single_volume(configured, settings):
-    with installed(last_release()):
+    with installed(release_2f0afab()):
         cluster, pair, away = with_a_folder_away(configured)
         save(cluster, "early", 1)
         eventually(lambda: cluster.status()["archive"]["waiting_volumes"], "a cut")
@@ -175,7 +175,7 @@ def test_nor_do_the_archivers_write_that_one_twice(configured):
 
 
 def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):
-    with installed(last_release()):  # Its command takes all of a run that waits for volume 1.
+    with installed(release_2f0afab()):  # Its command takes all of a run that waits for volume 1.
         cluster, pair = archiving(SHORT_VOLUMES)
         cluster.stop_run()
         (obstacle := pair[0] / "run-000002").touch()
