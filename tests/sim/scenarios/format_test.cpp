@@ -15,7 +15,7 @@ Config of_a_host(Config config, std::optional<FormatVersion> known, std::optiona
 }
 
 Config upgraded_config() {
-  return of_a_host(small_config(), 5, {});
+  return of_a_host(small_config(), 5, {}, Standing::proposal);
 }
 
 FormatVersion format_of_log(const Trial& trial) {
