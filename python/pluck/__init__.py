@@ -1,5 +1,5 @@
-"""Pluck's client: run control, decisions, the busy state, records and waveforms. Start from Cluster
-or Archive.
+"""Pluck's client: run control, decisions, the busy state, records, waveforms and peeks. Start from
+Cluster or Archive.
 
 Times are integer nanoseconds, and detector time counts from the Unix epoch. Cluster.now() reads it.
 """
@@ -7,7 +7,8 @@ Times are integer nanoseconds, and detector time counts from the Unix epoch. Clu
 from ._archive import Archive
 from ._cluster import Cluster
 from ._decisions import Activity, Decision, Hit, Outcome, Random, Sequential
-from ._errors import BadInput, PluckError
+from ._errors import BadInput, Busy, PluckError
+from ._peeks import Peek, PeekBatch, Region
 from ._records import Detector, Gap, Query, Record, Waveforms
 from ._state import BusyState, Run, RunState
 from ._submitter import Batch, Submitter
@@ -17,6 +18,7 @@ __all__ = [
     "Archive",
     "BadInput",
     "Batch",
+    "Busy",
     "BusyState",
     "Cluster",
     "Decision",
@@ -24,10 +26,13 @@ __all__ = [
     "Gap",
     "Hit",
     "Outcome",
+    "Peek",
+    "PeekBatch",
     "PluckError",
     "Query",
     "Random",
     "Record",
+    "Region",
     "Run",
     "RunState",
     "Sequential",

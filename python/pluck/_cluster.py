@@ -8,10 +8,11 @@ from typing import Any, Literal
 
 from . import _native
 from ._decisions import Decision, Outcome, Random, Sequential
-from ._errors import check_seconds
+from ._errors import Busy, check_seconds
+from ._peeks import Peek, PeekBatch, Region, peek_each
 from ._program import objects_from
 from ._reader import Reader
-from ._records import Detector
+from ._records import Detector, Time
 from ._state import BusyState, RunState
 from ._submitter import Batch, Submitter
 
@@ -19,12 +20,13 @@ from ._submitter import Batch, Submitter
 class Cluster(Reader):
     """The cluster of a configuration file: by default PLUCK_CONFIG, or else pluck.toml.
 
-    It holds no connection, so threads may share it. Calls wait through a takeover, and raise PluckError once
-    no leader has answered for `patience` seconds. Only waiting for sent decisions, or watching the busy
-    state, outlasts that. Ctrl-C interrupts any call.
+    Threads and forked processes may share it. It holds no connection, but those for peeks. Calls wait through
+    a takeover, and raise PluckError once no leader has answered for `patience` seconds. Only waiting for sent
+    decisions, or watching the busy state, outlasts that. Ctrl-C interrupts any call.
     """
 
     _target: _native.Target
+    _own_peeker: tuple[int, _native.Peeker] | None = None  # With its process.
 
     def __init__(self, config: str | os.PathLike[str] | None = None, *, patience: float = 30) -> None:
         check_seconds("patience", patience)
@@ -101,6 +103,37 @@ class Cluster(Reader):
     def submitter(self) -> Submitter:
         """For a stream of decisions."""
         return Submitter(self._target)
+
+    def peek(
+        self,
+        t: Time | None = None,
+        before: int = 0,
+        after: int = 0,
+        *,
+        links: Collection[int] | None = None,
+        modules: Collection[int] | None = None,
+    ) -> Peek:
+        """The samples of this Region, from the buffers. It needs no run, and stores nothing.
+
+        It raises Busy if a readout node has no time.
+        """
+        (result,) = self.send_peeks([Region(t, before, after, links, modules)]).wait()
+        if isinstance(result, Busy):
+            raise result
+        return result
+
+    def send_peeks(self, regions: Iterable[Region]) -> PeekBatch:
+        """Sends them now. It waits only while 65,536 peeks, or 256 MiB of their samples, are open."""
+        return PeekBatch(self._peeker(), regions)
+
+    def peek_each(self, regions: Iterable[Region]) -> Iterator[Peek | Busy]:
+        """The samples of each region in order, or Busy. It reads ahead, and keeps thousands in flight."""
+        return peek_each(self._peeker(), regions)
+
+    def _peeker(self) -> _native.Peeker:
+        if self._own_peeker is None or self._own_peeker[0] != os.getpid():
+            self._own_peeker = os.getpid(), _native.Peeker(self._target)
+        return self._own_peeker[1]
 
     def watch_busy(self) -> Iterator[BusyState]:
         """The busy state now, and then the latest whenever it has changed, for ever."""

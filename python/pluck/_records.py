@@ -107,14 +107,30 @@ class Waveforms(Mapping[int, MaskedSamples]):
         self.samples = samples  # Their numbers.
         self.raw = raw  # As `array`, but with zeros in the gaps and no mask, which is quicker.
 
+    @property
+    def begin(self) -> int:
+        return self.record.begin
+
+    @property
+    def end(self) -> int:
+        return self.record.end
+
+    @property
+    def missing(self) -> tuple[Gap, ...]:
+        return self.record.missing
+
+    @property
+    def complete(self) -> bool:
+        return not self.missing
+
     @cached_property
     def array(self) -> MaskedSamples:
         """All of them, as (links, samples, channels) with the gaps masked. The links ascend."""
-        mask = np.zeros(self.raw.shape, dtype=bool) if self.record.missing else np.ma.nomask
+        mask = np.zeros(self.raw.shape, dtype=bool) if self.missing else np.ma.nomask
         array: MaskedSamples = np.ma.MaskedArray(self.raw, mask)  # type: ignore[no-untyped-call]
         array.fill_value = 0
         first = self.samples.start
-        for link, samples, _ in self.record.missing:
+        for link, samples, _ in self.missing:
             if link in self._rows and samples.stop > first:
                 array[self._rows[link], max(0, samples.start - first) : samples.stop - first] = np.ma.masked
         return array
@@ -128,8 +144,8 @@ class Waveforms(Mapping[int, MaskedSamples]):
 
     @cached_property
     def _rows(self) -> dict[int, int]:
-        links = (link for module in self.record.modules for link in self.detector.links_of(module))
-        return {link: row for row, link in enumerate(self._links or links)}
+        links = self._links or (link for m in self.record.modules for link in self.detector.links_of(m))
+        return {link: row for row, link in enumerate(links)}
 
     def __getitem__(self, link: int) -> MaskedSamples:
         fragment: MaskedSamples = self.array[self._rows[link]]
@@ -145,7 +161,7 @@ class Waveforms(Mapping[int, MaskedSamples]):
         return (
             isinstance(other, Waveforms)
             and self.record == other.record
-            and (self.samples, self._rows) == (other.samples, other._rows)
+            and (self.samples, self._rows, self.missing) == (other.samples, other._rows, other.missing)
             and np.array_equal(self.raw, other.raw)
         )
 

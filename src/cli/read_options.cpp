@@ -48,6 +48,14 @@ CLI::Option* add_time(CLI::App& command, const std::string& name, const std::str
   return command.add_option_function<std::string>(name, parse, purpose)->type_name("TIME");
 }
 
+CLI::Option* add_between(CLI::App& command, const std::string& purpose, std::optional<GivenStretch>& value) {
+  using Texts = std::pair<std::string, std::string>;
+  const auto take = [&value](const Texts& times) {
+    value = {given_time("--between", times.first), given_time("--between", times.second)};
+  };
+  return command.add_option_function<Texts>("--between", take, purpose)->type_name("BEGIN END");
+}
+
 Result<RecordQuery> ReadOptions::query() const {
   RecordQuery query = query_;
   if (at_) {
@@ -111,14 +119,7 @@ void ReadOptions::add_excerpt_to(CLI::App& command) {
   command.add_option_function<std::string>("--links", take_links, "Read only these links, such as 70-79,133")
       ->type_name("LINKS")
       ->trigger_on_parse();
-  using Texts = std::pair<std::string, std::string>;
-  const auto take_stretch = [&](const Texts& times) {
-    between_ = {given_time("--between", times.first), given_time("--between", times.second)};
-  };
-  command
-      .add_option_function<Texts>("--between", take_stretch,
-                                  "Read only the samples from one time up to another")
-      ->type_name("BEGIN END");
+  add_between(command, "Read only the samples from one time up to another", between_);
 }
 
 void ReadOptions::add_filters_to(CLI::App& command) {

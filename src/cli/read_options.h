@@ -12,6 +12,8 @@ struct GivenTime {
   DetectorTime with(Duration clock_offset) const;
 };
 
+using GivenStretch = std::pair<GivenTime, GivenTime>;
+
 /// Adds the arguments that choose among records.
 class ReadOptions : public RunOptions {
  public:
@@ -39,7 +41,7 @@ class ReadOptions : public RunOptions {
   std::optional<GivenTime> from_;
   std::optional<GivenTime> to_;
   std::optional<GivenTime> at_;
-  std::optional<std::pair<GivenTime, GivenTime>> between_;
+  std::optional<GivenStretch> between_;
   std::vector<std::string> numbers_;
   std::optional<std::string> trigger_file_;
   bool all_runs_ = false;
@@ -57,5 +59,7 @@ T option_value(const std::string& name, Result<T> parsed) {
 /// An option that takes what parse_time() does.
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
                       std::function<void(GivenTime)> take);
+/// --between, which takes two such times.
+CLI::Option* add_between(CLI::App& command, const std::string& purpose, std::optional<GivenStretch>& value);
 
 }  // namespace pluck

@@ -23,6 +23,11 @@ RunNumber run_in(Parameters& parameters, const std::string& name = "run") {
   return RunNumber{static_cast<uint32_t>(parameters.required(name, 1, max_run_number))};
 }
 
+void read_size(Parameters& parameters, View& view) {
+  view.rows = parameters.integer("rows", 1).value_or(view.rows);
+  view.columns = parameters.integer("columns", 1).value_or(view.columns);
+}
+
 std::string time_json(DetectorTime time) {
   return fmt::to_string(nanoseconds(time));
 }
@@ -198,10 +203,40 @@ Result<ClientJob> prepare_picture(Parameters& parameters) {
                                     {"end_sample", &view.samples.end}}) {
     *value = parameters.integer(name, 0).value_or(*value);
   }
-  view.rows = parameters.integer("rows", 1).value_or(view.rows);
-  view.columns = parameters.integer("columns", 1).value_or(view.columns);
+  read_size(parameters, view);
   PLUCK_TRY(parameters.check());
   return [=](Client& client) { return again_after_loss([&] { return draw(client, run, trigger, view); }); };
+}
+
+Result<PeekJob> prepare_peek(Parameters& parameters, const Geometry& detector) {
+  const std::optional<int64_t> module = parameters.integer("module", 0, detector.modules - 1);
+  const std::optional<int64_t> link = parameters.integer("link", 0, detector.links() - 1);
+  PeekRequest request;
+  request.newest = Duration{parameters.integer("length", 1).value_or(request.newest.count())};
+  View view;
+  read_size(parameters, view);
+  PLUCK_TRY(parameters.check());
+  if (module.has_value() == link.has_value()) {
+    return bad_input(R"(give either "module" or "link")");
+  }
+  // A picture's limit is for whole modules.
+  request.add_module(link ? detector.module_of(LinkId(*link)) : ModuleId(*module), detector);
+  PLUCK_TRY(request.checked_bytes(detector));
+  if (link) {
+    request.links = {{{LinkId(*link), LinkId(*link + 1)}}};
+    const int64_t first = *link % detector.links_per_module * detector.channels;
+    view.wires = {first, first + detector.channels};
+  }
+  return [=](PeekClient& client) -> Result<Json> {
+    const PeekResult peek = client.peek(request);
+    if (!peek) {
+      return tl::unexpected<Error>(peek.error());
+    }
+    const Record record = peek->as_record();
+    Picture picture(detector, record, view);
+    peek->pass_fragments(record, picture);
+    return picture_json(record, picture, detector);
+  };
 }
 
 int64_t steady_ms() {

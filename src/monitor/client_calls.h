@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/client.h"
+#include "client/peek_client.h"
 #include "monitor/parameters.h"
 
 namespace pluck {
@@ -16,6 +17,9 @@ using ClientJob = std::function<Result<nlohmann::json>(Client&)>;
 Result<ClientJob> prepare_search(Parameters& parameters);
 Result<ClientJob> prepare_run_list(Parameters& parameters);
 Result<ClientJob> prepare_picture(Parameters& parameters);
+/// A picture of the newest samples of a module or a link.
+using PeekJob = std::function<Result<nlohmann::json>(PeekClient&)>;
+Result<PeekJob> prepare_peek(Parameters& parameters, const Geometry& detector);
 /// The monitor's own clock, which the overview tells the page.
 int64_t steady_ms();
 /// It names the run that it means, so a page that is out of date cannot stop another one. It also says when

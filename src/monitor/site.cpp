@@ -42,10 +42,8 @@ std::optional<HttpResponse> find_asset(const std::string& path) {
   return std::nullopt;
 }
 
-/// A new client each time: an idle one would leave the leader's heartbeats unread.
-Async<HttpResponse> run_job(const Config& config, ClientJob job) {
-  const Result<Json> result =
-      Client::connect(config, leader_patience).and_then([&](const auto& client) { return job(*client); });
+Async<HttpResponse> run_job(std::function<Result<Json>()> job) {
+  const Result<Json> result = job();
   co_return result ? json_response(*result, result->contains("error") ? 409 : 200) : refusal(result.error());
 }
 
@@ -80,6 +78,12 @@ Async<HttpResponse> Site::answer(HttpRequest request) {
   }
   if (route == "GET /api/picture") {
     co_return co_await call(reading_, if_readable(prepare_picture(*parameters)));
+  }
+  if (route == "GET /api/peek") {
+    Result<Job> job = prepare_peek(*parameters, config_.detector).map([this](PeekJob peek) {
+      return with_peek_client(std::move(peek));
+    });
+    co_return co_await run(peeking_, std::move(job));
   }
   if (route == "POST /api/run") {
     co_return co_await call(control_, prepare_control(*parameters));
@@ -131,7 +135,29 @@ Result<ClientJob> Site::if_readable(Result<ClientJob> job) const {
   return job;
 }
 
+Site::Job Site::with_peek_client(PeekJob job) {
+  return [this, job = std::move(job)]() -> Result<Json> {
+    if (!peek_client_) {
+      Result<std::unique_ptr<PeekClient>> client = PeekClient::start(config_);
+      PLUCK_TRY(client);
+      peek_client_ = std::move(*client);
+    }
+    return job(*peek_client_);
+  };
+}
+
+/// A new client each time: an idle one would leave the leader's heartbeats unread.
 Async<HttpResponse> Site::call(Worker& worker, Result<ClientJob> job) {
+  return run(worker, std::move(job).map([this](ClientJob each) -> Job {
+    return [this, each = std::move(each)] {
+      return Client::connect(config_, leader_patience).and_then([&](const auto& client) {
+        return each(*client);
+      });
+    };
+  }));
+}
+
+Async<HttpResponse> Site::run(Worker& worker, Result<Job> job) {
   if (!job) {
     co_return refusal(job.error());
   }
@@ -142,7 +168,7 @@ Async<HttpResponse> Site::call(Worker& worker, Result<ClientJob> job) {
   }
   --worker.room;
   HttpResponse response =
-      co_await asio::co_spawn(worker.thread, run_job(config_, std::move(*job)), asio::use_awaitable);
+      co_await asio::co_spawn(worker.thread, run_job(std::move(*job)), asio::use_awaitable);
   ++worker.room;
   co_return response;
 }

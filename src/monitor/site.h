@@ -30,12 +30,17 @@ class Site {
   HttpResponse show_history(Parameters& parameters) const;
   /// Reads take turns, so each that waited for a leader would hold up all that follow.
   Result<ClientJob> if_readable(Result<ClientJob> job) const;
+  using Job = std::function<Result<nlohmann::json>()>;
+  Job with_peek_client(PeekJob job);
   Async<HttpResponse> call(Worker& worker, Result<ClientJob> job);
+  Async<HttpResponse> run(Worker& worker, Result<Job> job);
 
   const Config& config_;
   const Monitor& monitor_;
   std::string token_;
+  std::unique_ptr<PeekClient> peek_client_;  ///< For the thread of `peeking_`, from its first job on.
   Worker reading_{.room = 8};
+  Worker peeking_{.room = 8};
   Worker control_{.room = 1};  ///< A command that waited its turn might take effect when nobody expects it.
 };
 

@@ -47,13 +47,17 @@ struct SelectorWriter {
   }
 };
 
+void append_outline(Text& text, const Record& record) {
+  append_selection(text, record.window(), record.accepted.modules);
+  append(text, record.complete() ? R"(,"complete":true)" : R"(,"complete":false)");
+}
+
 /// Leaves the object open.
 void append_header(Text& text, const Record& record, bool with_decision) {
   append_all(text, R"({"run":)", run_of(record.accepted.trigger).value, R"(,"trigger":)", record.number(),
              ",");
   append_identity(text, record.accepted.decision);
-  append_selection(text, record.window(), record.accepted.modules);
-  append(text, record.complete() ? R"(,"complete":true)" : R"(,"complete":false)");
+  append_outline(text, record);
   if (record.is_dump()) {
     append(text, R"(,"dump":true)");
   }
@@ -85,10 +89,21 @@ void append_record_line(Text& text, const Record& record, bool with_decision) {
 
 void RecordJsonWriter::begin_record(const Record& record) {
   text_.clear();
+  append_header(text_, record, with_decisions_);
+  begin_fragments(record);
+}
+
+void RecordJsonWriter::begin_peek(const Record& record) {
+  text_.clear();
+  append(text_, "{");
+  append_outline(text_, record);
+  begin_fragments(record);
+}
+
+void RecordJsonWriter::begin_fragments(const Record& record) {
   left_over_.clear();
   samples_ = detector_.samples_in(record.stretch());
   spans_ = spans_between(samples_, {});
-  append_header(text_, record, with_decisions_);
   append(text_, R"(,"fragments":[)");
   is_first_ = true;
 }
@@ -165,6 +180,14 @@ void RecordJsonWriter::separate() {
 void RecordJsonWriter::flush() {
   write_({text_.data(), text_.size()});
   text_.clear();
+}
+
+void write_peek_json(const Peek& peek, std::function<void(std::string_view)> write) {
+  const Record record = peek.as_record();
+  RecordJsonWriter writer(peek.detector, std::move(write));
+  writer.begin_peek(record);
+  peek.pass_fragments(record, writer);
+  writer.end_record(record);
 }
 
 }  // namespace pluck

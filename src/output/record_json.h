@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "output/text.h"
+#include "records/peek.h"
 #include "records/sample_reader.h"
 
 namespace pluck {
@@ -23,12 +24,15 @@ class RecordJsonWriter : public SampleSink {
       : detector_(detector), write_(std::move(write)), with_decisions_(with_decisions) {}
 
   void begin_record(const Record& record) override;
+  /// In its place, for samples that have no trigger.
+  void begin_peek(const Record& record);
   void begin_fragment(const Record& record, LinkId link) override;
   void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) override;
   void end_fragment(const Record& record, LinkId link) override;
   void end_record(const Record& record) override;
 
  private:
+  void begin_fragments(const Record& record);
   void add_samples(ByteView samples);
   void separate();
   void flush();
@@ -44,5 +48,8 @@ class RecordJsonWriter : public SampleSink {
   absl::InlinedVector<std::byte, 3> left_over_;
   bool is_first_ = true;  ///< Whether the list that is being written is still empty.
 };
+
+/// A line with a record's `begin`, `end`, `modules`, `complete` and `fragments`.
+void write_peek_json(const Peek& peek, std::function<void(std::string_view)> write);
 
 }  // namespace pluck

@@ -96,6 +96,13 @@ py::object lasting(py::object values, const char* field) {
   return values;
 }
 
+py::tuple tuple_from(const py::handle& value, const py::handle& type, const char* field, const char* wanted) {
+  if (!py::isinstance(value, type)) {
+    wrong_type(field, wanted, value);
+  }
+  return py::reinterpret_borrow<py::tuple>(value);
+}
+
 /// Decision and Hit are named tuples, whose fields are fastest to reach by their place.
 class DecisionReader {
  public:
@@ -111,14 +118,6 @@ class DecisionReader {
   }
 
  private:
-  static py::tuple tuple_from(const py::handle& value, const py::handle& type, const char* field,
-                              const char* wanted) {
-    if (!py::isinstance(value, type)) {
-      wrong_type(field, wanted, value);
-    }
-    return py::reinterpret_borrow<py::tuple>(value);
-  }
-
   Selector selector_from(const py::handle& value) const {
     if (py::isinstance<py::str>(value) && text_from(value, "modules") == "all") {
       return AllModules{};
@@ -208,7 +207,59 @@ void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& 
   }
 }
 
+RangeSet<uint64_t> places_from(const py::handle& values, const char* field, const char* item) {
+  RangeSet<uint64_t> places;
+  if (!values.is_none()) {
+    for_each_in(values, field, [&](py::handle value) {
+      const uint64_t place = integer_from<uint32_t>(value, item);
+      places.add({place, place + 1});
+    });
+  }
+  return places;
+}
+
+/// An empty list names no link, while None for both names all.
+PeekRequest peek_from(const py::tuple& region, const Config& config) {
+  const RangeSet<uint64_t> links = places_from(region[3], "links", "a link");
+  const RangeSet<uint64_t> modules = places_from(region[4], "modules", "a module");
+  PeekRequest request;
+  if (!links.empty() || !modules.empty() || (region[3].is_none() && region[4].is_none())) {
+    request.links = or_raise(links_to_peek_at(modules, links, config.detector));
+  }
+  const Duration before{integer_from<int64_t>(region[1], "before")};
+  const Duration after{integer_from<int64_t>(region[2], "after")};
+  if (before < 0ns || after < 0ns) {
+    throw Failure(bad_input("before and after must not be negative").value());
+  }
+  if (region[0].is_none()) {
+    if (after > 0ns) {
+      throw Failure(bad_input("the newest samples have nothing after them; give t, or only before").value());
+    }
+    request.newest = before > 0ns ? before : request.newest;
+    return request;
+  }
+  // What is cut off here is refused all the same.
+  const DetectorTime t =
+      std::clamp(PyLong_CheckExact(region[0].ptr())
+                     ? time_from(region[0], "t")
+                     : moment_from(region[0], "t", [&] { return config.links.clock_offset; }),
+                 detector_time(-1), end_of_time);
+  request.window = {t - before, t + std::min(after, end_of_time + 1ns - t)};
+  return request;
+}
+
 }  // namespace
+
+std::vector<PeekRequest> peeks_from(const py::list& regions, const Config& config, uint64_t& bytes) {
+  const py::object type = py::module_::import("pluck._peeks").attr("Region");
+  std::vector<PeekRequest> requests;
+  requests.reserve(regions.size());
+  for (const py::handle region : regions) {
+    requests.push_back(peek_from(tuple_from(region, type, "a region", "a pluck.Region"), config));
+    bytes += or_raise(requests.back().checked_bytes(config.detector));
+  }
+  return requests;
+}
 
 std::vector<Decision> decisions_from(const py::list& decisions) {
   const DecisionReader reader;

@@ -4,7 +4,8 @@
 
 #include <pybind11/pybind11.h>
 
-#include "records/record.h"
+#include "core/config.h"
+#include "records/peek.h"
 
 namespace pluck {
 
@@ -20,6 +21,8 @@ using ClockOffset = std::function<Duration()>;
 /// From a pluck.Query, and the arguments of an excerpt, which may be None.
 RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between,
                        const ClockOffset& clock_offset);
+/// From a list of pluck.Region. Unlike decisions they are judged here, and `bytes` gets their size.
+std::vector<PeekRequest> peeks_from(const py::list& regions, const Config& config, uint64_t& bytes);
 RunNumber run_from(const py::handle& run);
 
 }  // namespace pluck

@@ -7,6 +7,7 @@
 #include "client/run_search.h"
 #include "config/load.h"
 #include "output/livetime_json.h"
+#include "python/batch_peeker.h"
 #include "python/from_python.h"
 #include "python/process_bound.h"
 #include "python/query_options.h"
@@ -166,6 +167,30 @@ void bind_submitter(py::module_& module) {
       .def("close", [](const BoundSubmitter& self) { self->close(); }, py::call_guard<Unlocked>());
 }
 
+void bind_peeker(py::module_& module) {
+  using BoundPeeker = ProcessBound<BatchPeeker>;
+  const py::class_<PeekBatch, std::shared_ptr<PeekBatch>> opaque(module, "PeekBatch");
+  py::class_<BoundPeeker>(module, "Peeker")
+      .def(py::init([](const SharedTarget& target) {
+        return unlocked([&] { return std::make_unique<BoundPeeker>(target); });
+      }))
+      .def("send",
+           [](const BoundPeeker& self, const py::list& regions) {
+             uint64_t bytes = 0;
+             std::vector<PeekRequest> requests = peeks_from(regions, self->config(), bytes);
+             return std::pair(unlocked([&] { return self->send(std::move(requests)); }), bytes);
+           })
+      .def("wait",
+           [](const BoundPeeker& self, PeekBatch& batch, std::optional<double> timeout) {
+             std::ignore = self->config();  // In a fork it would wait for ever, so this throws.
+             const Instant deadline = timeout ? deadline_after(from_seconds(*timeout)) : never;
+             return unlocked([&] { return batch.wait(deadline); });
+           })
+      .def("take", [](const BoundPeeker& self, PeekBatch& batch) {
+        return to_python(batch.take(), self->config().detector);
+      });
+}
+
 }  // namespace
 }  // namespace pluck
 
@@ -180,4 +205,5 @@ PYBIND11_MODULE(_native, module) {
   pluck::bind_stream<pluck::RecordStream>(module, "RecordStream", &pluck::open_stream);
   pluck::bind_stream<pluck::FollowStream>(module, "FollowStream", &pluck::open_follower);
   pluck::bind_submitter(module);
+  pluck::bind_peeker(module);
 }

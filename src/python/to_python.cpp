@@ -22,6 +22,33 @@ py::object range_of(SampleRange range) {
   return py::handle(reinterpret_cast<PyObject*>(&PyRange_Type))(range.begin.value, range.end.value);
 }
 
+py::tuple tuple_of(std::span<const Gap> gaps, const py::object& make) {
+  py::tuple result(gaps.size());
+  for (size_t i = 0; i < gaps.size(); ++i) {
+    result[i] = make(gaps[i].link.value, range_of(gaps[i].range), name_of(gaps[i].reason));
+  }
+  return result;
+}
+
+py::list list_of(std::span<const LinkRange> runs) {
+  py::list links;
+  for (const LinkRange run : runs) {
+    for (LinkId link = run.begin; link < run.end; ++link) {
+      links.append(link.value);
+    }
+  }
+  return links;
+}
+
+/// Nothing else shares the bytes, so the array may be written to.
+py::array_t<uint16_t> take_array(Peek& peek) {
+  const std::array<py::ssize_t, 3> shape{length_of(peek.links), peek.samples().size(),
+                                         peek.detector.channels};
+  auto bytes = std::make_unique<Bytes>(std::move(peek.bytes));
+  const py::capsule owner(bytes.get(), [](void* held) { delete static_cast<Bytes*>(held); });
+  return py::array_t<uint16_t>(shape, reinterpret_cast<const uint16_t*>(bytes.release()->data()), owner);
+}
+
 class RecordMaker {
  public:
   explicit RecordMaker(const Geometry& detector) : detector_(detector) {}
@@ -42,16 +69,7 @@ class RecordMaker {
  private:
   /// None for all.
   py::object chosen_links(const Record& record) const {
-    if (record.excerpt.links.empty()) {
-      return py::none();
-    }
-    py::list links;
-    for (const LinkRange run : record.links(detector_)) {
-      for (LinkId link = run.begin; link < run.end; ++link) {
-        links.append(link.value);
-      }
-    }
-    return links;
+    return record.excerpt.links.empty() ? py::object(py::none()) : list_of(record.links(detector_));
   }
 
   py::object make_selector(const Accepted& accepted, const py::tuple& modules) const {
@@ -76,11 +94,7 @@ class RecordMaker {
   }
 
   py::object make_record(const Record& record) const {
-    py::tuple missing(record.missing.size());
-    for (size_t i = 0; i < record.missing.size(); ++i) {
-      const Gap& gap = record.missing[i];
-      missing[i] = gap_(gap.link.value, range_of(gap.range), name_of(gap.reason));
-    }
+    const py::tuple missing = tuple_of(record.missing, gap_);
     const Decision& decision = record.accepted.decision;
     const py::tuple modules = tuple_of(record.accepted.modules);
     return record_(run_of(record.accepted.trigger).value, record.number(), to_python(decision.key),
@@ -176,6 +190,21 @@ py::list to_python(std::vector<StreamedRecord> records, const Geometry& detector
   py::list result;
   for (StreamedRecord& record : records) {
     result.append(maker.make(record));
+  }
+  return result;
+}
+
+py::list to_python(std::vector<PeekResult> peeks, const Geometry& detector) {
+  const py::object make = class_named("Peek");
+  const py::object gap = class_named("Gap");
+  const py::object python_detector = to_python(detector);
+  py::list result;
+  for (PeekResult& peek : peeks) {
+    result.append(
+        peek ? make(py::make_tuple(nanoseconds(peek->window.begin), nanoseconds(peek->window.end)),
+                    tuple_of(peek->missing, gap), python_detector, range_of(peek->samples()),
+                    take_array(*peek), list_of(peek->links.ranges))
+             : class_named(peek.error().is_busy ? "Busy" : "PluckError")(to_python(peek.error().message)));
   }
   return result;
 }

@@ -5,6 +5,7 @@
 
 #include "python/batch_submitter.h"
 #include "python/record_stream.h"
+#include "records/peek.h"
 
 namespace pluck {
 
@@ -19,5 +20,7 @@ py::list to_python(const std::vector<RunSummary>& runs);
 py::list to_python(std::span<const Outcome> outcomes, const py::list& decisions);
 /// A Waveforms, which takes over the samples, for each record that has them, and else a Record.
 py::list to_python(std::vector<StreamedRecord> records, const Geometry& detector);
+/// A Peek, which takes over the samples, or else the error.
+py::list to_python(std::vector<PeekResult> peeks, const Geometry& detector);
 
 }  // namespace pluck

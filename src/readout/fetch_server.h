@@ -43,6 +43,9 @@ class FetchServer {
   /// Serves the waiting fetches whose time has come, and says when the next one's will.
   Instant step(Instant now);
 
+  /// Until the piece's links are likely to have its samples, or nothing if it can be answered now.
+  std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
+
   const FetchCounts& counts() const { return counts_; }
   /// Whether a link has been later than expected since the last call.
   bool take_saw_delay() { return std::exchange(saw_delay_, false); }
@@ -55,7 +58,6 @@ class FetchServer {
   };
 
   void attempt(Request request, Instant now);
-  std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
   SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
   Bytes read_raw(const Fetch& fetch, uint64_t most_bytes);

@@ -8,6 +8,7 @@
 #include "readout/hold_check.h"
 #include "readout/keep_assembler.h"
 #include "readout/link_losses.h"
+#include "readout/peek_server.h"
 #include "readout/rescuer.h"
 #include "readout/reuse_mark.h"
 #include "readout/served_dumps.h"
@@ -41,6 +42,7 @@ class ReadoutNode final : public Machine {
         passes_(rings, ring_memory, holds, hold_memory, links_.all()),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), claims_, passes_, world.now()),
         server_(world, config, links_, passes_, rings.pace.in(ring_memory).front()),
+        peeks_(world, rings, ring_memory, links_, server_),
         served_dumps_(world, links_, claims_, rescuer_, passes_, reuse_mark_),
         dumps_(world, config, index, served_dumps_, holds, hold_memory) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
@@ -56,13 +58,19 @@ class ReadoutNode final : public Machine {
     if (dumps_.owns(peer)) {
       return dumps_.on_message(peer, message);
     }
+    if (message.kind == AskPeek::kind) {
+      return peeks_.on_message(peer, message);
+    }
     bool valid = dispatch<Echo>(message, [&](Echo echo) { world_.send(peer, echo, {&message.payload, 1}); });
     dispatch<Fetch, Keep, DumpOrders, AskLinkTroubles, TrustLink, AskReport, AskLinks>(
         message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
 
-  void on_close(Peer peer) override { dumps_.owns(peer) ? dumps_.on_close(peer) : server_.forget(peer); }
+  void on_close(Peer peer) override {
+    dumps_.owns(peer) ? dumps_.on_close(peer) : server_.forget(peer);
+    peeks_.forget(peer);
+  }
 
   Instant step() override {
     const Instant now = world_.now();
@@ -73,7 +81,7 @@ class ReadoutNode final : public Machine {
     if (now >= next_look_) {
       watch_links();
     }
-    return std::min({next_fetch, next_look_, dumps_.step(), rescuer_.step(now, clock())});
+    return peeks_.step(std::min({next_fetch, next_look_, dumps_.step(), rescuer_.step(now, clock())}));
   }
 
  private:
@@ -302,6 +310,7 @@ class ReadoutNode final : public Machine {
     }
     add("frames_held", rescuer_.frames_rescued());
     add("fetch_claims_dropped", claims_.dropped());
+    peeks_.add_metrics(metrics);
     return metrics;
   }
 
@@ -338,6 +347,7 @@ class ReadoutNode final : public Machine {
   Passes passes_;
   ReuseMark reuse_mark_;
   FetchServer server_;
+  PeekServer peeks_;
   ServedDumps served_dumps_;
   DumpHost dumps_;
   Instant next_look_;

@@ -1,5 +1,6 @@
 // The stories whose messages are tampered with. Peers that lie void every promise but one: no process ends.
 #include "archiver/task_exchange.h"
+#include "client/peeker.h"
 #include "etcd/etcd_node.h"
 #include "format/handover_messages.h"
 #include "fuzz/tamper.h"
@@ -73,10 +74,12 @@ class ClusterStory final : sim::ReadObserver {
   bool run(Tamperer& tamperer) {
     tamperer.attach(cluster_.network);
     cluster_.start_all();
+    peeking_.run(peeker_);
     command(StartRun{RunNumber{1}});
     submit_decisions();
     command(SetExcluded{{LinkId{2}, LinkId{3}}, true});
     command(RollRun{RunNumber{2}});
+    peek();
     await([&] { return sender_.idle(); });
     command(ReleaseRun{RunNumber{1}, head_position()});
     submit_decisions();
@@ -123,6 +126,25 @@ class ClusterStory final : sim::ReadObserver {
     operator_.tell(Role::trigger, AskStatus{});
   }
 
+  /// At the newest samples, at a window with gaps, and at one that has not ended.
+  void peek() {
+    const RangeSet<LinkId> links{{{LinkId{0}, LinkId{config_.detector.links()}}}};
+    const DetectorTime now = loop_.clock();
+    for (const auto window : std::array<std::optional<TimeRange>, 3>{
+             std::nullopt, TimeRange{now - 1s, now - 20ms}, TimeRange{now, now + 20ms}}) {
+      ++open_peeks_;
+      peeker_.peek({links, window}, [this](const PeekResult& peek) {
+        --open_peeks_;
+        if (peek) {
+          HeaderSink sink(nullptr);
+          peek->pass_fragments(peek->as_record(), sink);
+        }
+      });
+    }
+    peeking_.wake();
+    await([&] { return open_peeks_ == 0; });
+  }
+
   Office office() const { return Office::parse(cluster_.etcd.value()).value_or(Office{}); }
 
   void hand_over() {
@@ -153,6 +175,9 @@ class ClusterStory final : sim::ReadObserver {
   sim::Sender sender_{cluster_.network, config_, "client", [](const sim::Attempt& /*attempt*/) {}};
   sim::Reader reader_{cluster_.network, config_, *cluster_.archive};
   Operator operator_{cluster_.network, config_};
+  SimWorld& peeking_ = cluster_.network.start(cluster_.network.add_client());
+  Peeker peeker_{peeking_, config_};
+  int open_peeks_ = 0;
   int decisions_ = 0;
   int open_commands_ = 0;
   bool on_course_ = true;

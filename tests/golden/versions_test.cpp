@@ -27,6 +27,7 @@
 #include "format/own_refusals_message.h"
 #include "format/pace_messages.h"
 #include "format/page.h"
+#include "format/peek_messages.h"
 #include "format/readout_messages.h"
 #include "format/salvage.h"
 #include "format/share_messages.h"
@@ -137,7 +138,7 @@ std::set<std::string> schemas(FormatVersion version) {
       TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
       AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
       NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
-      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld, LostRecords>(version);
+      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld, LostRecords, AskPeek, Peeked>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

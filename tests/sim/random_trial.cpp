@@ -12,6 +12,7 @@
 #include "sim/lost_disks.h"
 #include "sim/lost_rack.h"
 #include "sim/mishap.h"
+#include "sim/peeks.h"
 #include "sim/small_limits.h"
 #include "sim/stall.h"
 #include "sim/tight_room.h"
@@ -88,6 +89,22 @@ void run_havoc(Trial& trial) {
     }
     trial.settle();
   }
+}
+
+void run_peeks(Trial& trial) {
+  SimRandom& random = trial.loop.random();
+  draw_surroundings(trial);
+  trial.begin();
+  Peeks peeks(trial);
+  {
+    const Workload workload(trial, random_traffic(random, trial.config.detector));
+    const Havoc havoc(trial);
+    peeks.keep_peeking();
+    trial.run_for(random.between(2s, 10s));
+  }
+  peeks.stop();
+  trial.settle();
+  peeks.require_recovery();
 }
 
 void run_last_round(Trial& trial, SimRandom& random) {
@@ -187,6 +204,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   }
   if (seed % 20 == 17 && outcome.findings.empty()) {
     run(seed % 40 == 17 ? folded_config() : random_config(random), run_limping);
+  }
+  if (seed % 10 == 1 && outcome.findings.empty()) {
+    run(random_config(random), run_peeks);
   }
   return outcome;
 }

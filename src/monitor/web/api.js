@@ -96,6 +96,15 @@ export function getPicture({run, trigger}, view, size, signal) {
 }
 
 /**
+ * @param {Record<string, string|number>} wanted
+ * @param {AbortSignal} signal
+ * @returns {Promise<Picture>} Its record has no run and no trigger.
+ */
+export function getPeek(wanted, signal) {
+  return call('peek', wanted, {signal});
+}
+
+/**
  * @param {string} action
  * @param {number} run
  */

@@ -35,7 +35,7 @@ function describeRecord({key, type, t, begin, end, modules, complete}) {
 }
 
 /** @param {Raster} raster */
-function gapItems(raster) {
+export function gapItems(raster) {
   const {listed, unlisted} = raster.picture.missing;
   const items = listed.map(({links: [first, end], samples: [from, to], reason}) => {
     const swatch = element('i', 'swatch');

@@ -1,4 +1,6 @@
 // Keeps the page up to date, and makes it plain when it is not.
+import './live.js';
+
 import {getOverview, messageOf, takeTokenFromAddress, Unauthorized, useToken} from './api.js';
 import {showCharts} from './charts.js';
 import {rampGradient} from './colours.js';
