@@ -12,14 +12,6 @@ constexpr Duration review_interval = 20ms;
 
 }  // namespace
 
-uint64_t room_taken(const JobDone& report) {
-  uint64_t bytes = 0;
-  for (const Part& part : report.parts) {
-    bytes += padded_size(std::min(part.pack.blob.size, max_blob_bytes));
-  }
-  return bytes;
-}
-
 VolumeKeeper::VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs,
                            const RunClock& clock, FirstUnsaved first_unsaved)
     : context_(context),

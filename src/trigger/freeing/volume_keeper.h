@@ -6,9 +6,6 @@
 
 namespace pluck {
 
-/// The room that one copy of the job's packs takes on the disks, roughly.
-uint64_t room_taken(const JobDone& report);
-
 /// Takes each volume through its life in the log (S9):
 ///
 ///     open -> cut -> closed -> (ArchiveDesk) archived -> freed

@@ -1,10 +1,10 @@
-// What passes between the leader and its Planner, which may work on another thread.
+// What passes between the sequencer, a shard and the shard's Planner.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "core/heap.h"
 #include "format/builder_messages.h"
 #include "trigger/model/budget.h"
 #include "trigger/model/cohort.h"
@@ -15,21 +15,44 @@ namespace pluck {
 
 class LeftPackIndex;
 
-/// A trigger whose samples can be fetched now.
-struct Wish {
-  TriggerId id;
-  SampleRange samples;
-  ModuleList modules;
-  bool has_share = false;
-  /// For how long a slow clock has held it back, in tenths of a second. It is overdue that much sooner.
-  std::chrono::duration<uint16_t, std::deci> held{};
-  /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
-  SharedLinks only;
-  Cohort cohort;
-  uint32_t modules_elsewhere = 0;  ///< So many more are wanted of other shards.
+using HeldTime = std::chrono::duration<uint16_t, std::deci>;
 
-  size_t all_modules() const { return modules.size() + modules_elsewhere; }
-  uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
+/// What all rows of a FetchBatch have in common.
+struct FetchTerms {
+  Cohort cohort;
+  HeldTime held{};  ///< For how long a slow clock has held them back. They are overdue that much sooner.
+  /// Unless it is null, only these links are wanted. An earlier fetch or an interim record has the others.
+  SharedLinks only;
+
+  friend bool operator==(const FetchTerms&, const FetchTerms&) = default;
+};
+
+/// One shard's parts of triggers whose samples can be fetched now. Each is a *row*, and is answered with one
+/// final piece. A batch has at least one.
+struct FetchBatch {
+  struct Row {
+    TriggerId id;
+    SampleRange samples;
+    uint16_t all_modules = 0;  ///< The wanted ones of all shards.
+    bool has_share = false;
+    uint32_t modules_end = 0;  ///< In `modules`.
+  };
+
+  /// Ascending.
+  std::span<const ModuleId> modules_of(uint32_t row) const {
+    return std::span(modules).first(rows[row].modules_end).subspan(row == 0 ? 0 : rows[row - 1].modules_end);
+  }
+  /// Adds a row, which has the modules that were added since the last.
+  void end_row(Row row) {
+    row.modules_end = modules.size();
+    rows.push_back(row);
+  }
+  /// To plan it takes at least this, in the units of a Budget.
+  int64_t work() const { return Budget::per_trigger * std::ssize(rows) + std::ssize(modules); }
+
+  FetchTerms terms;
+  std::vector<Row> rows;
+  std::vector<ModuleId> modules;  ///< Those of all rows, end to end.
 };
 
 /// Triggers share a job, and so its deadline, if their own deadlines differ by no more than this.
@@ -74,7 +97,7 @@ struct Progress {
   std::vector<PackRef> packs;
   std::vector<Gap> gaps;
   Awaited awaited;
-  std::vector<ModuleRanges> spent;          ///< Only here to be freed by the thread that allocated them.
+  std::vector<ModuleRanges> spent;          ///< The job's, whose memory a later one takes.
   std::shared_ptr<const TakenPacks> taken;  ///< Only in a task's first, if at all.
   Duration fetch_time{};                    ///< Of a normal job: what the slowest of its hosts usually takes.
 };
@@ -99,7 +122,7 @@ struct JobBacklog {
   Duration delay(Instant now) const { return now - std::min(since, now); }
 };
 
-/// What Wishes come to, in few bytes, since it goes to another core. Every sample of a piece is in one of its
+/// What rows come to, in few bytes, since it goes to another core. Every sample of a piece is in one of its
 /// packs, unless it has a Lack.
 struct PieceBatch {
   struct Piece {
@@ -145,33 +168,21 @@ struct PlanningInput {
   bool is_intake_behind = false;  ///< New decisions are waiting for the sequencer.
   SharedLinks silent;             ///< As in ReadoutWatch.
   std::vector<Progress> progress;
-  std::vector<Wish> wishes;
+  std::vector<FetchBatch> batches;
   /// What does not fit it is left to later rounds.
   Budget budget{INT64_MAX};
 };
 
 struct PlanningOutput {
-  /// Every sample of the trigger is in one of the lists, or in `missing`.
-  struct Record {
-    TriggerId id;
-    absl::InlinedVector<ListPrefix, 4> lists;  ///< Of PlanningOutput::lists.
-    std::vector<Gap> missing;
-    SharedLinks
-        awaited;  ///< Unless it is null, this is an interim record, which says nothing of these links.
-  };
-
   std::vector<Order> orders;
-  std::vector<PackList> lists;
-  std::vector<Record> records;
+  PieceBatch pieces;
   std::vector<JobClass> module_classes;  ///< Where small triggers' new ranges go.
   Instant due = never;                   ///< When the planner next has something to do without input.
-  bool is_behind = false;                ///< Whether some wishes are in no job yet.
-  uint64_t work = 0;                     ///< In the units of a Budget.
+  bool is_behind = false;                ///< Whether some rows are in no job yet.
 
   void clear() {
     orders.clear();
-    lists.clear();
-    clear_for_reuse(records);
+    pieces = {};
     due = never;
   }
 };

@@ -1,14 +1,24 @@
 #include "trigger/shard/shard.h"
 
 #include "format/echo_message.h"
-#include "trigger/freeing/volume_keeper.h"
+#include "trigger/model/context.h"
 
 namespace pluck {
+namespace {
 
-Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block, Epoch epoch,
-             bool has_own_thread)
+/// The room that one copy of the job's packs takes on the disks, roughly.
+uint64_t room_taken(const JobDone& report) {
+  uint64_t bytes = 0;
+  for (const Part& part : report.parts) {
+    bytes += padded_size(std::min(part.pack.blob.size, max_blob_bytes));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block, Epoch epoch)
     : world_(world),
-      config_(config),
       block_(block),
       readouts_(config.nodes_of(Role::readout)),
       builders_(builders.nodes()),
@@ -16,7 +26,7 @@ Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const S
       keeper_(world, config, builders, block, epoch),
       dispatcher_(world, config, builders, block, keeper_.lags(), keeper_.deliveries(), keeper_.passes(),
                   std::bind_front(&Shard::complete, this)),
-      planner_(world, config, block, dispatcher_, budget_, has_own_thread) {}
+      planner_(world, config, block, dispatcher_) {}
 
 void Shard::on_open(Peer peer) {
   if (const auto readout = index_of(peer, readouts_)) {
@@ -68,11 +78,10 @@ void Shard::take_orders() {
     facts_ = orders.facts;
     review_ = orders.review != nullptr ? orders.review : review_;
     planner_.set_terms(std::move(orders.terms), facts_->log);
-    const Instant now = world_.now();
-    auto only = orders.onlies.begin();
-    for (const PlanOrder& order : orders.plans) {
-      intake.spend(Budget::per_trigger);
-      plan(order, order.has_only ? std::move(*only++) : nullptr, now);
+    for (FetchBatch& batch : orders.fetches) {
+      PLUCK_CHECK(review_ != nullptr);
+      intake.spend(Budget::per_trigger * batch.rows.size());
+      planner_.plan(std::move(batch));
     }
     report_.work = orders.work;
     if (orders.charged) {
@@ -82,23 +91,6 @@ void Shard::take_orders() {
       keeper_.audit(*report_.audit);
     }
   }
-}
-
-void Shard::plan(const PlanOrder& order, SharedLinks only, Instant now) {
-  PLUCK_CHECK(review_ != nullptr);
-  const Geometry& detector = config_.detector;
-  const Keeper::Entry& entry = keeper_.entry_of(order.id);
-  Wish wish{
-      .id = order.id,
-      .samples = entry.part.samples,
-      .modules = only == nullptr ? entry.part.modules : modules_with(*only, entry.part.modules, detector),
-      .has_share = order.has_share,
-      .held = order.held,
-      .only = std::move(only),
-      .cohort = order.cohort};
-  wish.modules_elsewhere = order.modules - wish.modules.size();
-  planner_.plan(std::move(wish), detector.module_bytes({SampleIndex{0}, SampleIndex{entry.new_samples}}),
-                now);
 }
 
 Instant Shard::step() {

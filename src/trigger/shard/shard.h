@@ -17,8 +17,7 @@ namespace pluck {
 class Shard : public Machine {
  public:
   /// Its owner dials the readout nodes, and keeps `builders` up to date.
-  Shard(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block, Epoch epoch,
-        bool has_own_thread);
+  Shard(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block, Epoch epoch);
 
   void on_orders(ShardOrders orders) { orders_.push_back(std::move(orders)); }
   /// Nothing unless there is news.
@@ -31,13 +30,11 @@ class Shard : public Machine {
 
  private:
   void take_orders();
-  void plan(const PlanOrder& order, SharedLinks only, Instant now);
   void from_builder(JobDone done);
   void from_builder(KeptVia via) { keeper_.on_kept(via.readout, std::move(via.kept), true, report_); }
   void complete(Job& job) const;
 
   World& world_;
-  const Config& config_;
   const ShardBlock& block_;
   std::span<const Node> readouts_;
   std::span<const Node> builders_;

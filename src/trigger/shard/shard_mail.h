@@ -20,16 +20,6 @@ struct ClaimOrder {
   uint32_t modules = 0;
 };
 
-/// Has a shard fetch its part of a trigger, and answer with one final piece. The fields are as in Wish.
-struct PlanOrder {
-  TriggerId id;
-  Cohort cohort;
-  uint32_t modules = 0;  ///< The wanted ones of all shards.
-  bool has_share = false;
-  decltype(Wish::held) held{};
-  bool has_only = false;  ///< The next of ShardOrders::onlies.
-};
-
 /// What a shard has to know of the log and of storage.
 struct ShardFacts {
   LogState log;                    ///< With only `run`, `excluded`, `lineage` and `cut_short`.
@@ -53,11 +43,10 @@ struct ShardOrders {
   std::shared_ptr<const ReadoutReview> review;
   std::optional<bool> is_rank_confirmed;
 
-  PlanningTerms terms;  ///< They hold for all of `plans`.
-  std::vector<PlanOrder> plans;
-  std::vector<SharedLinks> onlies;
+  PlanningTerms terms;  ///< They hold for all of `fetches`.
+  std::vector<FetchBatch> fetches;
 
-  uint64_t work = 0;  ///< Of all claims and plans so far, in the units of a Budget.
+  uint64_t work = 0;  ///< Of all claims and fetches so far, in the units of a Budget.
   /// Asks for a ShardAudit. It is the samples of all claims so far, without sharing.
   std::optional<int64_t> charged;
 };

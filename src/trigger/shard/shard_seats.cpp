@@ -68,7 +68,7 @@ void ShardSeat::begin(Epoch epoch) {
   PLUCK_CHECK(!std::exchange(epoch_, epoch));
   connect();
   run_in_seat([this, epoch] {
-    shard_ = std::make_unique<Shard>(world_, config_, *builders_, block_, epoch, !is_inline());
+    shard_ = std::make_unique<Shard>(world_, config_, *builders_, block_, epoch);
     shards_epoch_ = epoch;
   });
 }

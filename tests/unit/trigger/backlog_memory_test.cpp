@@ -51,7 +51,7 @@ TEST(AfterABacklog, TheCoverageLeavesFewHolesInTheHeap) {
   Config config{.detector = {100, 1, 1, 10us}};
   config.buffer = 10s;
   Coverage coverage(config);
-  const auto task = std::make_shared<Task>();
+  const TaskPtr task = new Task;
   coverage.add_task(task);
   const size_t holes_before = ::mallinfo2().ordblks;
   std::vector<Buffer> waiting;
@@ -74,19 +74,18 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
   PlanningOutput output;
   const HeapGrowth growth;
 
-  const auto wish_for = [](TriggerId id) {
-    const SampleIndex begin{20 * static_cast<int64_t>(id - nth_trigger(0))};
-    return Wish{id, {begin, begin + 10}, {ModuleId{0}}};
-  };
   PlanningInput input{.has_room = std::vector<ByClass<bool>>(1)};
   for (int64_t number = 0; number < backlog; ++number) {
-    input.wishes.push_back(wish_for(nth_trigger(number)));
+    FetchBatch& batch = number % 100 == 0 ? input.batches.emplace_back() : input.batches.back();
+    const SampleIndex begin{20 * number};
+    batch.modules.emplace_back(0);
+    batch.end_row({nth_trigger(number), {begin, begin + 10}, 1});
   }
   size_t records = 0;
   std::vector<TaskNumber> deferred;
   for (int round = 0; round < 8; ++round) {
     planner.run(input, output);
-    records += output.records.size();
+    records += output.pieces.pieces.size();
     input = {.now = input.now + 20s, .has_room = std::vector<ByClass<bool>>(1)};
     for (const TaskNumber task : std::exchange(deferred, {})) {
       input.progress.push_back({task});
@@ -97,6 +96,34 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
     }
   }
   ASSERT_EQ(records, backlog);
+  EXPECT_LT(growth.bytes(), most_kept_bytes);
+}
+
+/// As when one link of many has stalled.
+TEST(AfterABacklog, ARowThatStillWaitsKeepsLittleOfItsBatch) {
+  Config config{.detector = {2, 1, 1, 1us}};
+  config.buffer = 10s;
+  config.nodes = {{.role = Role::readout}, {.role = Role::builder}};
+  Planner planner(config, ShardLayout(config, 1)[0], Instant{});
+  PlanningOutput output;
+  const HeapGrowth growth;
+
+  PlanningInput input{.has_room = std::vector<ByClass<bool>>(1)};
+  for (int64_t number = 0; number < backlog; ++number) {
+    FetchBatch& batch = number % 1000 == 0 ? input.batches.emplace_back() : input.batches.back();
+    batch.modules.emplace_back(number % 1000 == 500 ? 0 : 1);
+    batch.end_row({nth_trigger(number), {SampleIndex{0}, SampleIndex{10}}, 1});
+  }
+  size_t records = 0;
+  for (int round = 0; round < 4; ++round) {
+    planner.run(input, output);
+    records += output.pieces.pieces.size();
+    input = {.now = input.now + 1s, .has_room = std::vector<ByClass<bool>>(1)};
+    for (const Order& order : output.orders) {
+      input.progress.push_back({.task = order.task, .awaited = {.modules = {ModuleId{0}}}});
+    }
+  }
+  ASSERT_EQ(records, backlog - backlog / 1000);
   EXPECT_LT(growth.bytes(), most_kept_bytes);
 }
 

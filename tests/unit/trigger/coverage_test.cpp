@@ -20,9 +20,9 @@ Config small_config() {
 TEST(Coverage, NamesTheLastTaskAssignedToEachSample) {
   EXPECT_TRUE(rc::check([] {
     Coverage coverage(small_config());
-    std::vector<std::shared_ptr<Task>> tasks;
+    std::vector<TaskPtr> tasks;
     while (tasks.size() < 3) {
-      coverage.add_task(tasks.emplace_back(std::make_shared<Task>()));
+      coverage.add_task(tasks.emplace_back(new Task));
     }
     std::vector models(2, std::vector<const Task*>(400));
     for (int turn = 0; turn < 200; ++turn) {
@@ -36,7 +36,7 @@ TEST(Coverage, NamesTheLastTaskAssignedToEachSample) {
                        stretch.range.end <= rest.end});
         const bool replaces = stretch.task == nullptr || below(2) == 0;
         for (SampleIndex sample = rest.begin; sample < stretch.range.end; ++sample) {
-          RC_ASSERT(bool{model[sample.value] == (stretch.task ? stretch.task->get() : nullptr)});
+          RC_ASSERT(bool{model[sample.value] == stretch.task});
           model[sample.value] = replaces ? &task : model[sample.value];
         }
         if (replaces) {
@@ -50,7 +50,7 @@ TEST(Coverage, NamesTheLastTaskAssignedToEachSample) {
 
 TEST(Coverage, DoesNotTakeOneTurnOfTheRingOrModuleForAnother) {
   Coverage coverage(small_config());
-  const auto task = std::make_shared<Task>();
+  const TaskPtr task = new Task;
   coverage.add_task(task);
   const SampleRange range{SampleIndex{10}, SampleIndex{20}};
   const auto assign = [&] { coverage.assign(coverage.first_stretch(ModuleId{0}, range).range, *task); };
@@ -68,7 +68,7 @@ TEST(Coverage, DoesNotTakeOneTurnOfTheRingOrModuleForAnother) {
 
 TEST(Coverage, AWindowFromAnEarlierTurnOfTheRingLeavesOtherModulesAlone) {
   Coverage coverage(small_config());
-  const auto task = std::make_shared<Task>();
+  const TaskPtr task = new Task;
   coverage.add_task(task);
   const SampleRange recent{SampleIndex{65546}, SampleIndex{65556}};
   coverage.assign(coverage.first_stretch(ModuleId{0}, recent).range, *task);

@@ -2,8 +2,30 @@
 
 #include <gtest/gtest.h>
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
+
+/// A piece, with all that it has in its PieceBatch.
+struct Record {
+  TriggerId id;
+  std::vector<ListPrefix> lists;
+  std::vector<Gap> missing;
+  SharedLinks awaited;
+};
+
+std::vector<Record> records_of(const PieceBatch& batch) {
+  std::vector<Record> records;
+  auto prefix = batch.prefixes.begin();
+  auto lack = batch.lacks.begin();
+  for (const auto [id, prefixes, has_lack] : batch.pieces) {
+    const PieceBatch::Lack own = has_lack ? *lack++ : PieceBatch::Lack{};
+    records.push_back({id, {prefix, prefix + prefixes}, own.missing, own.awaited});
+    prefix += prefixes;
+  }
+  return records;
+}
 
 /// Four modules of two links at 100 MB/s. The even modules are on two hosts, and the odd ones on two others.
 class PlannerTest : public testing::Test {
@@ -18,11 +40,25 @@ class PlannerTest : public testing::Test {
     return config;
   }
 
-  /// For a window that ends now.
-  TriggerId wish(Duration length, ModuleList modules) {
-    const SampleIndex end{now_.time_since_epoch() / 1us};
-    input_.wishes.push_back({++last_, {end - length / 1us, end}, std::move(modules)});
+  TriggerId wish(SampleRange samples, const ModuleList& modules, const FetchTerms& terms = {}) {
+    std::vector<FetchBatch>& batches = input_.batches;
+    if (batches.empty() || batches.back().terms != terms || batches.back().rows.size() == 1024) {
+      batches.push_back({terms});
+    }
+    std::ranges::copy(modules, std::back_inserter(batches.back().modules));
+    batches.back().end_row({++last_, samples, static_cast<uint16_t>(modules.size())});
     return last_;
+  }
+  /// For a window that ends now.
+  TriggerId wish(Duration length, const ModuleList& modules, const FetchTerms& terms = {}) {
+    const SampleIndex end{now_.time_since_epoch() / 1us};
+    return wish({end - length / 1us, end}, modules, terms);
+  }
+  /// Starts anew, with a planner to which every long window seems to have much company.
+  void share_long_windows() {
+    Limit::shrink = [](const Limit& limit) { return limit.least; };
+    planner_.emplace(config(), ShardLayout(config(), 1)[0], now_);
+    Limit::shrink = nullptr;
   }
   void report(const Order& order, size_t packs, std::vector<ModuleId> awaited = {}) {
     Progress& progress = input_.progress.emplace_back(Progress{.task = order.task, .awaited = {awaited}});
@@ -39,12 +75,12 @@ class PlannerTest : public testing::Test {
     return std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{number}, LinkId{number + 1}}}});
   }
   /// The interim records of the next second.
-  std::vector<PlanningOutput::Record> run_while_silent(const SharedLinks& silent) {
-    std::vector<PlanningOutput::Record> records;
+  std::vector<Record> run_while_silent(const SharedLinks& silent) {
+    std::vector<Record> records;
     for (int round = 0; round < 100; ++round) {
       input_.silent = silent;
       run();
-      std::ranges::copy_if(output_.records, std::back_inserter(records),
+      std::ranges::copy_if(records_, std::back_inserter(records),
                            [&](const auto& record) { return record.awaited == silent; });
     }
     return records;
@@ -56,15 +92,15 @@ class PlannerTest : public testing::Test {
     for (ByClass<bool>& has_room : input_.has_room) {
       has_room[JobClass::normal] = has_room[JobClass::bulk] = true;
     }
-    planner_.run(input_, output_);
+    planner_->run(input_, output_);
+    records_ = records_of(output_.pieces);
     input_ = {};
     now_ += then;
     return output_.orders;
   }
   /// The bytes that jobs are asked to fetch for a long window, which is open to others for 15 ms.
   uint64_t plan_long_window(SampleIndex end) {
-    input_.wishes.push_back({++last_, {end - 500ms / 1us, end}, {ModuleId{0}}});
-    input_.wishes.back().cohort.run = run_of(last_);
+    wish({end - 500ms / 1us, end}, {ModuleId{0}}, {.cohort = {run_of(last_ + 1)}});
     uint64_t bytes = 0;
     for (const Duration until_next_round : {5ms, 0ms}) {
       for (const Order& order : run(until_next_round)) {
@@ -77,9 +113,10 @@ class PlannerTest : public testing::Test {
   Instant now_{1h + 5ms};  ///< Half-way between two ticks.
   TriggerId last_ = trigger_id(RunNumber{1}, 0);
   uint64_t packs_ = 0;
-  Planner planner_{config(), ShardLayout(config(), 1)[0], now_};
+  std::optional<Planner> planner_{std::in_place, config(), ShardLayout(config(), 1)[0], now_};
   PlanningInput input_;
   PlanningOutput output_;
+  std::vector<Record> records_;  ///< Of the last round.
 };
 
 TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
@@ -91,8 +128,8 @@ TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
   report(orders[0], 2);
   report(orders[1], 2);
   run();
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].lists.size(), 2);
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].lists.size(), 2);
 }
 
 TEST_F(PlannerTest, AnIdleGroupSendsAtOnceAndBusyGroupsSendTogether) {
@@ -134,13 +171,79 @@ TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
   const Order order = run().at(0);
   report(order, 2, {ModuleId{0}});
   run();
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].id, bystander);
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].id, bystander);
   report(order, 1);
   EXPECT_TRUE(run().empty());
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].id, held);
-  EXPECT_EQ(output_.records[0].lists.at(0).packs, 3);
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].id, held);
+  EXPECT_EQ(records_[0].lists.at(0).packs, 3);
+}
+
+TEST_F(PlannerTest, RowsThatOutlastTheirBatchStillWaitForEachOfTheirJobs) {
+  std::vector<TriggerId> held;
+  for (int row = 0; row < 100; ++row) {
+    if (row % 20 == 7) {
+      held.push_back(wish(100us, {ModuleId{0}, ModuleId{1}}));
+    } else {
+      wish(100us, {ModuleId{2}});
+    }
+  }
+  const std::vector<Order> orders = run();
+  defer(orders.at(0), link(0));
+  run();
+  EXPECT_EQ(records_.size(), 100 - held.size());
+  EXPECT_TRUE(run_while_silent(link(0)).empty());
+  report(orders.at(1), 2);
+  const auto ids = [](const std::vector<Record>& records) {
+    std::vector<TriggerId> found;
+    for (const Record& record : records) {
+      EXPECT_EQ(record.lists.size(), 2);
+      found.push_back(record.id);
+    }
+    return found;
+  };
+  EXPECT_EQ(ids(run_while_silent(link(0))), held);
+  report(orders.at(0), 1);
+  run();
+  EXPECT_EQ(ids(records_), held);
+}
+
+TEST_F(PlannerTest, ABatchThatTakesSeveralRoundsGivesEachRowOnePiece) {
+  for (int row = 0; row < 200; ++row) {
+    wish(100us, {ModuleId{0}, ModuleId{1}});
+  }
+  std::multiset<TriggerId> recorded;
+  for (int round = 0; round < 100; ++round) {
+    input_.budget = Budget(200);
+    for (const Order& order : run()) {
+      report(order, 1);
+    }
+    EXPECT_LT(records_.size(), 50);
+    for (const Record& record : records_) {
+      EXPECT_EQ(record.lists.size(), 2);
+      EXPECT_EQ(recorded.count(*recorded.insert(record.id)), 1);
+    }
+  }
+  EXPECT_EQ(recorded.size(), 200);
+}
+
+TEST_F(PlannerTest, OnlyLongWindowsWithMuchCompanyGetListsOfTheirOwn) {
+  const auto lists_for = [&](int triggers) {
+    for (int count = 0; count < triggers; ++count) {
+      wish(21ms, {ModuleId{0}, ModuleId{2}});
+    }
+    std::vector<Order> orders = run();
+    std::ranges::copy(run(), std::back_inserter(orders));
+    for (const Order& order : orders) {
+      report(order, 2);
+    }
+    run(1s);
+    EXPECT_EQ(records_.size(), triggers);
+    return output_.pieces.lists.size() - orders.size();
+  };
+  EXPECT_EQ(lists_for(3), 0);
+  EXPECT_EQ(lists_for(100), 2);
 }
 
 TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords) {
@@ -154,11 +257,11 @@ TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords
   wish(100us, {ModuleId{1}});
   EXPECT_EQ(run().size(), 1);
   EXPECT_FALSE(output_.is_behind);
-  size_t records = output_.records.size();
+  size_t records = records_.size();
   EXPECT_LT(records, held);
-  while (!output_.records.empty()) {
+  while (!records_.empty()) {
     run();
-    records += output_.records.size();
+    records += records_.size();
   }
   EXPECT_EQ(records, held);
 }
@@ -180,13 +283,13 @@ TEST_F(PlannerTest, SecondsOfTriggersThatWaitedForANodeGetTheirRecordsAtAPace) {
   size_t records = 0;
   for (size_t round = 0; round < jobs * 2 / 3; ++round) {
     run();
-    EXPECT_LE(output_.records.size(), (round == 0 ? 5 : 2) * triggers_per_job);
-    records += output_.records.size();
+    EXPECT_LE(records_.size(), (round == 0 ? 5 : 2) * triggers_per_job);
+    records += records_.size();
     const size_t before_yielding = records;
     for (int more = 0; round == 10 && more < 40; ++more) {
       input_.is_intake_behind = true;
       run();
-      records += output_.records.size();
+      records += records_.size();
     }
     EXPECT_LE(records - before_yielding, 8 * triggers_per_job);
   }
@@ -203,11 +306,23 @@ TEST_F(PlannerTest, ATriggerGetsOneInterimRecordOnceItLacksOnlySilentLinks) {
   EXPECT_EQ(run_while_silent(link(0)).size(), 1);
   report(orders.at(0), 1);
   run();
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].awaited, nullptr);
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].awaited, nullptr);
+}
+
+TEST_F(PlannerTest, AJobIsJudgedAnewForAnInterimRecordAfterEachReport) {
+  wish(100us, {ModuleId{0}});
+  const Order order = run().at(0);
+  const SharedLinks silent = link(0);
+  report(order, 0, {ModuleId{0}});
+  input_.progress.back().awaited.links = {{{LinkId{0}, LinkId{2}}}};
+  EXPECT_TRUE(run_while_silent(silent).empty());
+  defer(order, silent);
+  EXPECT_EQ(run_while_silent(silent).size(), 1);
 }
 
 TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne) {
+  share_long_windows();
   wish(20ms, {ModuleId{0}});
   wish(20ms, {ModuleId{0}, ModuleId{1}});
   const std::vector<Order> orders = run();
@@ -217,20 +332,17 @@ TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne)
   input_.progress.back().awaited.links = *link(2);
   ASSERT_EQ(run_while_silent(link(0)).size(), 1);
   defer(orders[0], link(2));
-  const std::vector<PlanningOutput::Record> records = run_while_silent(link(2));
+  const std::vector<Record> records = run_while_silent(link(2));
   ASSERT_EQ(records.size(), 1);
   EXPECT_EQ(records[0].lists.at(0).packs, 2);
 }
 
 TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
+  share_long_windows();
   for (const Duration length : {Duration{100us}, Duration{20ms}}) {
-    wish(length, {ModuleId{0}});
-    input_.wishes.back().only = link(0);
-    // This puts both in one class.
-    input_.wishes.back().held = std::chrono::seconds{1};
-    input_.wishes.push_back(input_.wishes.back());
-    input_.wishes.back().id = ++last_;
-    input_.wishes.back().only = nullptr;
+    // To be held puts both in one class.
+    wish(length, {ModuleId{0}}, {.held = 1s, .only = link(0)});
+    wish(length, {ModuleId{0}}, {.held = 1s});
     std::vector<Order> orders = run();
     std::ranges::copy(run(2s), std::back_inserter(orders));
     ASSERT_EQ(orders.size(), 2);
@@ -240,6 +352,7 @@ TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
 }
 
 TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
+  share_long_windows();
   wish(200ms, {ModuleId{0}});
   std::vector<Order> orders = run();
   std::ranges::copy(run(), std::back_inserter(orders));
@@ -251,14 +364,15 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   }
   ASSERT_EQ(bytes, 40'000'000);
   run(10s);
-  EXPECT_TRUE(output_.records.empty());
+  EXPECT_TRUE(records_.empty());
   report(orders[3], 1);
   EXPECT_TRUE(run().empty());
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].lists.at(0).packs, orders.size() + 1);
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].lists.at(0).packs, orders.size() + 1);
 }
 
 TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
+  share_long_windows();
   wish(20ms, {ModuleId{0}, ModuleId{2}});
   std::vector<Order> orders = run();
   std::ranges::copy(run(), std::back_inserter(orders));
@@ -274,14 +388,15 @@ TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
     }
   }
   run();
-  ASSERT_EQ(output_.records.size(), 1);
-  const auto& lists = output_.records[0].lists;
+  ASSERT_EQ(records_.size(), 1);
+  const auto& lists = records_[0].lists;
   EXPECT_EQ(lists.at(0).packs, 2 * jobs[ModuleId{0}]);
-  EXPECT_EQ(output_.lists.at(lists.at(0).list)->back().blob.size, 7);
+  EXPECT_EQ(output_.pieces.lists.at(lists.at(0).list)->back().blob.size, 7);
   EXPECT_EQ(lists.at(1).packs, jobs[ModuleId{2}]);
 }
 
 TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
+  share_long_windows();
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
@@ -290,6 +405,7 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
 }
 
 TEST_F(PlannerTest, ALongWindowIsStillSharedAfterAnotherGroupHasForgotten) {
+  share_long_windows();
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   input_.forget = {{{1, 2}}};
@@ -297,6 +413,7 @@ TEST_F(PlannerTest, ALongWindowIsStillSharedAfterAnotherGroupHasForgotten) {
 }
 
 TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
+  share_long_windows();
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
@@ -307,8 +424,7 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
 TEST_F(PlannerTest, TwoCohortsThatTakeTurnsHaveAJobEachAndShareWithinThemselves) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   for (uint32_t number = 0; number < 100; ++number) {
-    input_.wishes.push_back({++last_, {end - 100, end}, {ModuleId{0}}});
-    input_.wishes.back().cohort.exclusions = number % 2;
+    wish({end - 100, end}, {ModuleId{0}}, {.cohort = {.exclusions = number % 2}});
   }
   const std::vector<Order> orders = run();
   ASSERT_EQ(orders.size(), 2);
@@ -319,14 +435,14 @@ TEST_F(PlannerTest, ALaterTriggerAsksAgainOnlyForWhatHadNotArrivedUntilItHas) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   const Gap gap{LinkId{1}, {end - 40, end}, GapReason::not_arrived};
   const auto play = [&](const std::vector<Gap>& gaps) {
-    input_.wishes.push_back({++last_, {end - 100, end}, {ModuleId{0}}});
+    wish({end - 100, end}, {ModuleId{0}});
     const std::vector<Order> orders = run();
     for (const Order& order : orders) {
       report(order, 1);
       input_.progress.back().gaps = gaps;
       run();
     }
-    EXPECT_EQ(output_.records.at(0).missing, gaps);
+    EXPECT_EQ(records_.at(0).missing, gaps);
     return orders;
   };
   EXPECT_TRUE(play({gap}).at(0).job.only.empty());
@@ -336,12 +452,13 @@ TEST_F(PlannerTest, ALaterTriggerAsksAgainOnlyForWhatHadNotArrivedUntilItHas) {
     EXPECT_EQ(job.wanted.at(0).ranges, std::vector{gap.range});
   }
   EXPECT_TRUE(play({}).empty());
-  EXPECT_EQ(output_.records.at(0).lists.size(), 2);
+  EXPECT_EQ(records_.at(0).lists.size(), 2);
 }
 
 TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
+  share_long_windows();
   const SampleIndex end{now_.time_since_epoch() / 1us / 16'384 * 16'384};
-  input_.wishes.push_back({++last_, {end - 400'000, end + 50}, {ModuleId{0}}});
+  wish({end - 400'000, end + 50}, {ModuleId{0}});
   std::vector<Order> orders = run(5ms);
   std::ranges::copy(run(0ms), std::back_inserter(orders));
   const Gap gap{LinkId{1}, {end - 10, end + 10}, GapReason::not_arrived};
@@ -351,14 +468,13 @@ TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
   }
   run(20ms);
   run();
-  ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].missing, std::vector{gap});
+  ASSERT_EQ(records_.size(), 1);
+  EXPECT_EQ(records_[0].missing, std::vector{gap});
 }
 
 TEST_F(PlannerTest, ASmallTriggerOvertakesABulkJobOnlyWhileTheDisksHaveRoomToSpare) {
   for (const bool is_room_short : {false, true}) {
-    wish(100us, {ModuleId{0}});
-    input_.wishes.back().held = std::chrono::seconds{1};
+    wish(100us, {ModuleId{0}}, {.held = 1s});
     wish(100us, {ModuleId{0}});
     input_.is_room_short = is_room_short;
     EXPECT_EQ(run().size(), is_room_short ? 1 : 2);

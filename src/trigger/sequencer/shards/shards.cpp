@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/limit.h"
 #include "trigger/model/prefetch.h"
 #include "trigger/shard/shard_seats.h"
 
@@ -15,6 +16,11 @@ constexpr Duration audit_interval = 10ms;
 constexpr Duration longest_silence = 300ms;
 /// What may be on its way to a shard, in the units of a Budget.
 constexpr uint64_t most_queued_work = 8 * Budget::for_a_loop;
+/// A batch takes no more rows once it has this many, or this many modules in them.
+constexpr Limit most_fetch_rows{"rows of a shard's batch", 1024};
+constexpr Limit most_fetch_modules{"modules in a shard's batch", 8192};
+/// Triggers with so many different terms may take turns, and still fill their batches.
+constexpr size_t open_batches = 8;
 
 void replace(const std::vector<ModuleId>& before, const std::vector<ModuleId>& after,
              std::vector<bool>& flags) {
@@ -92,23 +98,41 @@ void Shards::plan(Trigger& trigger, const SharedLinks& only, Instant now) {
   if (!is_room_short_) {
     forget_doubted();
   }
-  const size_t modules = only == nullptr
-                             ? trigger.modules.size()
-                             : modules_with(*only, trigger.modules, context_.config.detector).size();
-  const auto held =
-      std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
+  const ModuleList narrowed =
+      only == nullptr ? ModuleList() : modules_with(*only, trigger.modules, context_.config.detector);
+  const std::span<const ModuleId> modules = only == nullptr ? trigger.modules : narrowed;
+  const FetchTerms terms{trigger.cohort,
+                         std::chrono::floor<HeldTime>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h)),
+                         only};
   trigger.packs_since = std::min(trigger.packs_since, parts_.left_packs.stored_since());
   PLUCK_CHECK(std::exchange(trigger.unjoined, trigger.shards).empty());
+  std::array<FetchBatch*, most_shards> batches{};
+  trigger.shards.for_each([&](uint32_t shard) { batches[shard] = &lines_[shard].batch_for(terms); });
+  for (const ModuleId module : modules) {
+    batches[layout_.of(module)]->modules.push_back(module);
+  }
   trigger.shards.for_each([&](uint32_t shard) {
     Line& line = lines_[shard];
     trigger.packs_since = std::min(trigger.packs_since, line.sharing.on_planned(trigger.modules, now));
-    line.orders.plans.emplace_back(trigger.id, trigger.cohort, modules,
-                                   trigger.share > 0 || trigger.overtakes, held, only != nullptr);
-    if (only != nullptr) {
-      line.orders.onlies.push_back(only);
-    }
-    line.work += Budget::per_trigger + std::min(modules, layout_[shard].modules.size());
+    batches[shard]->end_row({trigger.id, trigger.samples, static_cast<uint16_t>(modules.size()),
+                             trigger.share > 0 || trigger.overtakes});
+    line.work += Budget::per_trigger + std::min(modules.size(), layout_[shard].modules.size());
   });
+}
+
+FetchBatch& Shards::Line::batch_for(const FetchTerms& terms) {
+  for (FetchBatch& batch : orders.fetches | std::views::reverse | std::views::take(open_batches)) {
+    if (batch.terms == terms && batch.rows.size() < most_fetch_rows() &&
+        batch.modules.size() < most_fetch_modules()) {
+      return batch;
+    }
+  }
+  FetchBatch& batch = orders.fetches.emplace_back(terms);
+  if (orders.fetches.size() == 1) {
+    batch.rows.reserve(last_fetch.first * 5 / 4);
+    batch.modules.reserve(last_fetch.second * 5 / 4);
+  }
+  return batch;
 }
 
 void Shards::note_behind(const RangeSet<LinkId>& links) {
@@ -310,7 +334,7 @@ Instant Shards::send_orders(const RecordedTimes& recorded) {
 
 /// All else can wait for the next review.
 Instant Shards::Line::orders_due() const {
-  if (orders.claims.empty() && orders.plans.empty() && orders.releases.empty() && orders.narrows.empty()) {
+  if (orders.claims.empty() && orders.fetches.empty() && orders.releases.empty() && orders.narrows.empty()) {
     return never;
   }
   return seat.is_inline() ? sent_at : sent_at + order_interval;
@@ -324,7 +348,9 @@ void Shards::send(Line& line, Instant now) {
   ShardOrders orders = std::exchange(line.orders, {});
   line.orders.claims.reserve(orders.claims.size() * 5 / 4);
   line.orders.modules.reserve(orders.modules.size() * 5 / 4);
-  line.orders.plans.reserve(orders.plans.size() * 5 / 4);
+  if (!orders.fetches.empty()) {
+    line.last_fetch = {orders.fetches.front().rows.size(), orders.fetches.front().modules.size()};
+  }
   orders.facts = facts_;
   orders.numbered = numbered_;
   orders.terms.is_room_short = is_room_short_;

@@ -53,7 +53,7 @@ class Shards {
   void claim(Trigger& trigger);
   void narrow(const Trigger& trigger, const SharedLinks& awaited);
   void release(const Trigger& trigger);
-  /// Hooks::on_piece is called for it later. `only` is as in Wish. It sets Trigger::packs_since.
+  /// Hooks::on_piece is called for it later. `only` is as in FetchTerms. It sets Trigger::packs_since.
   void plan(Trigger& trigger, const SharedLinks& only, Instant now);
   /// As in LagWatch.
   void note_behind(const RangeSet<LinkId>& links);
@@ -102,7 +102,8 @@ class Shards {
     SharingWatch sharing;
     ShardOrders orders;  ///< The next.
     Instant sent_at;
-    uint64_t work = 0;  ///< This and the next are as in ShardOrders.
+    std::pair<size_t, size_t> last_fetch;  ///< The rows and modules of the first batch that was last sent.
+    uint64_t work = 0;                     ///< This and the next are as in ShardOrders.
     int64_t charged = 0;
     Instant audit_asked_at;
     Silence audit_silence;  ///< Since the shard last reported, while it owes an audit.
@@ -114,6 +115,8 @@ class Shards {
     bool is_full = false;
     ShardAudit audit;
 
+    /// One of the next orders that has room for a row.
+    FetchBatch& batch_for(const FetchTerms& terms);
     Instant orders_due() const;
     bool is_behind() const;
   };

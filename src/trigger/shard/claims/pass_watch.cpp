@@ -1,6 +1,7 @@
 #include "trigger/shard/claims/pass_watch.h"
 
 #include "format/page.h"
+#include "trigger/model/prefetch.h"
 
 namespace pluck {
 namespace {
@@ -65,6 +66,10 @@ void PassWatch::review(absl::FunctionRef<bool(uint32_t readout, Instant)> has_jo
 
 void PassWatch::on_report(const Job& job, std::span<const Part> parts) {
   const RangeSet<LinkId> left_out = links_left_out(parts);
+  for (const ModuleRanges& wanted : job.wanted) {
+    prefetch(wanted.ranges.data(), wanted.ranges.size());
+  }
+  const bool is_whole = left_out.empty() && job.only.empty();
   SampleRange all{SampleIndex{INT64_MAX}, SampleIndex{0}};
   for (const auto& [module, ranges] : job.wanted) {
     SampleIndex end;
@@ -74,7 +79,7 @@ void PassWatch::on_report(const Job& job, std::span<const Part> parts) {
     }
     const LinkRange links = config_.detector.links_of(module);
     for (LinkId link = links.begin; link < links.end; ++link) {
-      if (!left_out.contains(link) && (job.only.empty() || job.only.contains(link))) {
+      if (is_whole || (!left_out.contains(link) && (job.only.empty() || job.only.contains(link)))) {
         ends_[link.value] = std::max(ends_[link.value], end);
         all.end = std::max(all.end, end);
       }

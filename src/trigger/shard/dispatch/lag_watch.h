@@ -3,7 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "trigger/readouts/module_watch.h"
+#include "trigger/model/module_parts.h"
+#include "trigger/model/readout_state.h"
 
 namespace pluck {
 

@@ -21,11 +21,10 @@ int64_t reach_samples(const Config& config) {
 
 Coverage::Coverage(const Config& config)
     : slot_bits_(std::min<int>(31, std::bit_width<uint64_t>(ring_samples(config) / most_slots))),
-      slots_per_module_(std::min(2 * most_slots, reach_samples(config) >> slot_bits_) + 2),
       modules_(config.detector.modules),
-      rows_(slots_per_module_) {}
+      rows_(std::min(2 * most_slots, reach_samples(config) >> slot_bits_) + 2) {}
 
-void Coverage::add_task(const std::shared_ptr<Task>& task) {
+void Coverage::add_task(const TaskPtr& task) {
   task->serial = first_serial_ + tasks_.size();
   tasks_.push_back(task);
 }
@@ -43,7 +42,7 @@ void Coverage::forget_before(Instant created) {
 }
 
 void Coverage::forget(const RangeSet<uint32_t>& groups) {
-  for (const std::shared_ptr<Task>& task : tasks_) {
+  for (const TaskPtr& task : tasks_) {
     task->is_forgotten = task->is_forgotten || groups.contains(task->group);
   }
 }
@@ -101,8 +100,9 @@ void Coverage::Row::erase(Slot& slot, size_t place) {
 void Coverage::Slot::seek(std::span<const Entry> entries, uint32_t sample) {
   constexpr size_t near = 8;
   cursor = std::min(cursor, size);
-  if ((cursor > near && entries[cursor - near].end > sample) ||
-      (cursor + near < entries.size() && entries[cursor + near].end <= sample)) {
+  const bool is_earlier = cursor > 0 && entries[cursor - 1].end > sample;
+  if (is_earlier ? cursor > near && entries[cursor - near].end > sample
+                 : cursor + near < entries.size() && entries[cursor + near].end <= sample) {
     cursor = std::ranges::upper_bound(entries, sample, {}, &Entry::end) - entries.begin();
   }
   while (cursor < entries.size() && entries[cursor].end <= sample) {
@@ -110,6 +110,22 @@ void Coverage::Slot::seek(std::span<const Entry> entries, uint32_t sample) {
   }
   while (cursor > 0 && entries[cursor - 1].end > sample) {
     --cursor;
+  }
+}
+
+void Coverage::prefetch_slots(std::span<const ModuleId> modules, SampleIndex sample) const {
+  const Row& row = rows_[row_of(sample.value >> slot_bits_)];
+  for (const ModuleId module : row.slots.empty() ? modules.first(0) : modules) {
+    __builtin_prefetch(&row.slots[module.value]);
+  }
+}
+
+void Coverage::prefetch_lists(std::span<const ModuleId> modules, SampleIndex sample) const {
+  const Row& row = rows_[row_of(sample.value >> slot_bits_)];
+  for (const ModuleId module : row.slots.empty() ? modules.first(0) : modules) {
+    const Slot& slot = row.slots[module.value];
+    __builtin_prefetch(row.entries.data() + slot.first + std::max(slot.cursor, 1U) - 1);
+    __builtin_prefetch(row.entries.data() + slot.first + slot.size);
   }
 }
 
@@ -137,7 +153,7 @@ Coverage::Stretch Coverage::first_stretch(ModuleId module, SampleRange range) {
   }
   const uint32_t age = entry.task - first_serial_;
   return {{range.begin, std::min(range.end, start + entry.end)},
-          age < tasks_.size() && !tasks_[age]->is_forgotten ? &tasks_[age] : nullptr};
+          age < tasks_.size() && !tasks_[age]->is_forgotten ? tasks_[age].get() : nullptr};
 }
 
 void Coverage::assign(SampleRange range, const Task& task) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -23,7 +22,7 @@ class Coverage {
  public:
   struct Stretch {
     SampleRange range;
-    const std::shared_ptr<Task>* task = nullptr;  ///< Null if no task has it.
+    Task* task = nullptr;  ///< Null if no task has it.
   };
 
   /// For how long a task is shared: as long as a link's ring, and longer than any window.
@@ -32,12 +31,17 @@ class Coverage {
   explicit Coverage(const Config& config);
 
   /// Tasks must be made known before they are assigned anything.
-  void add_task(const std::shared_ptr<Task>& task);
+  void add_task(const TaskPtr& task);
 
   /// A first part of `range`, which is not empty, that has one task or none.
   Stretch first_stretch(ModuleId module, SampleRange range);
   /// The range must be the first part, or all, of what first_stretch() has just returned.
   void assign(SampleRange range, const Task& task);
+
+  /// A search reads a module's slot and then its list, and for a late window the cache has neither. So call
+  /// the first for the windows of some rows ahead, and the second for those of half as many.
+  void prefetch_slots(std::span<const ModuleId> modules, SampleIndex sample) const;
+  void prefetch_lists(std::span<const ModuleId> modules, SampleIndex sample) const;
 
   bool empty() const { return tasks_.empty(); }
   /// Forgets the tasks that were created before then.
@@ -75,17 +79,23 @@ class Coverage {
     void erase(Slot& slot, size_t place);
   };
 
-  size_t row_of(int64_t number) const { return number % slots_per_module_; }
+  /// Most windows lie in the slot of the one before, and a division is slow.
+  size_t row_of(int64_t number) const {
+    if (number != last_row_.first) {
+      last_row_ = {number, static_cast<uint64_t>(number) % rows_.size()};
+    }
+    return last_row_.second;
+  }
   size_t row_before(size_t row) const { return (row == 0 ? rows_.size() : row) - 1; }
   void start_row(size_t row, int64_t number);
   void start_slot(size_t row, ModuleId module, int64_t number);
 
   int slot_bits_;
-  int64_t slots_per_module_;
   size_t modules_;
   std::vector<Row> rows_;
-  std::pair<Row*, Slot*> searched_;  ///< By the last first_stretch().
-  std::deque<std::shared_ptr<Task>> tasks_;
+  mutable std::pair<int64_t, size_t> last_row_;  ///< The last number, and its row.
+  std::pair<Row*, Slot*> searched_;              ///< By the last first_stretch().
+  std::deque<TaskPtr> tasks_;
   uint32_t first_serial_ = 0;
 };
 

@@ -1,11 +1,15 @@
 #include "trigger/shard/planning/lanes.h"
 
+#include "core/heap.h"
+
 namespace pluck {
 namespace {
 
 constexpr uint64_t job_fragments = 1U << 17;
 /// Admission sees a job's age only once it is sealed.
 constexpr Duration longest_open = 100ms;
+constexpr size_t most_spare_jobs = 3;
+constexpr size_t most_spare_ranges = 4096;
 
 bool is_idle(const Lanes::Lane& lane) {
   return lane.coverage.empty() && std::ranges::none_of(lane.open, [](const ByClass<Lanes::OpenJob>& jobs) {
@@ -21,7 +25,9 @@ Lanes::Lanes(const Config& config, const ReadoutGroups& groups, Budget& budget)
       budget_(budget),
       pace_(config, groups),
       gathered_bytes_(most_gathered_bytes(config, groups)),
-      blank_coverage_(config) {}
+      blank_coverage_(config),
+      places_(detector_.modules),
+      spare_lists_(groups.size()) {}
 
 void Lanes::begin_round(Instant now, Instant shared_since, PlanningOutput& output) {
   now_ = now;
@@ -48,50 +54,44 @@ Lanes::Lane& Lanes::find_or_open(const Key& key) {
   budget_.spend_on_trigger(detector_.modules);
   last_ = lanes_.emplace_back(std::make_unique<Lane>(Lane{key, blank_coverage_})).get();
   last_->open.resize(groups_.size());
-  for (const JobClass job_class : all_classes) {
-    last_->ranges[job_class].resize(detector_.modules);
-  }
   return *last_;
 }
 
 /// A job asks for the same links in all ranges of a module.
-bool Lanes::can_join(const Lane& lane, const OpenJob& open, const Plan& plan, const Request& wanted) const {
+bool Lanes::can_join(const OpenJob& open, HeldTime held, const Request& wanted) const {
   return open.bytes + detector_.module_bytes(wanted.range) <= open.most_bytes &&
-         open.fragments <= job_fragments &&
-         std::chrono::abs(Duration{open.task->held} - plan.held) <= deadline_slack &&
-         (wanted.links == nullptr || lane.ranges[wanted.job_class][wanted.module.value].empty() ||
+         open.ranges.size() * detector_.links_per_module <= job_fragments &&
+         std::chrono::abs(Duration{open.task->held} - held) <= deadline_slack &&
+         (wanted.links == nullptr || !open.task->asked_again.overlaps(detector_.links_of(wanted.module)) ||
           open.task->asks_again_for(*wanted.links, detector_.links_of(wanted.module)));
 }
 
-const std::shared_ptr<Task>& Lanes::request(Lane& lane, const Plan& plan, const Request& wanted) {
+Task& Lanes::request(Lane& lane, TriggerId trigger, HeldTime held, const Request& wanted) {
   const auto [module, range, job_class, links] = wanted;
   const uint32_t group = groups_.of(module);
   OpenJob& open = lane.open[group][job_class];
-  if (open.task && !can_join(lane, open, plan, wanted)) {
+  if (open.task && !can_join(open, held, wanted)) {
     seal(lane, group, job_class);
   }
   if (!open.task) {
-    open.task = std::make_shared<Task>(Task{
-        .job_class = job_class, .group = group, .created = now_, .held = plan.held, .only = lane.key.only});
+    open.task = new Task;
+    open.task->job_class = job_class;
+    open.task->group = group;
+    open.task->created = now_;
+    open.task->held = held;
+    open.task->only = lane.key.only;
     open.most_bytes =
         stripe_bytes_ ? most_job_bytes(detector_, groups_[group], *stripe_bytes_) : gathered_bytes_[group];
     lane.coverage.add_task(open.task);
-    open.task->dependants.reserve(open.last_dependants);
   }
-  std::vector<SampleRange>& ranges = lane.ranges[job_class][module.value];
-  if (links != nullptr && ranges.empty()) {
+  if (links != nullptr) {
     open.task->asked_again.add(*links);
   }
-  if (!ranges.empty() && ranges.back().end == range.begin) {
-    ranges.back().end = range.end;
-  } else {
-    ranges.push_back(range);
-  }
-  open.task->last_trigger = std::max(open.task->last_trigger, plan.id);
+  open.ranges.emplace_back(module, range);
+  open.task->last_trigger = std::max(open.task->last_trigger, trigger);
   open.task->end = std::max(open.task->end, range.end);
   open.bytes += detector_.module_bytes(range);
-  open.fragments += detector_.links_per_module;
-  return open.task;
+  return *open.task;
 }
 
 void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
@@ -107,12 +107,7 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
   } else if (task.only != nullptr) {
     job.only = *task.only;
   }
-  for (const ModuleId module : groups_[group].modules) {
-    if (std::vector<SampleRange>& ranges = lane.ranges[job_class][module.value]; !ranges.empty()) {
-      job.wanted.push_back({module, ranges});
-      ranges.clear();
-    }
-  }
+  job.wanted = by_module(open, group);
   output_->orders.push_back({.job = std::move(job),
                              .task = ++last_number_,
                              .group = group,
@@ -122,13 +117,57 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
                              .end = task.end});
   open.task->sealed = now_;
   sealed_[last_number_] = open.task;
-  open = {.last_sealed = now_, .last_dependants = task.dependants.size()};
+  open = {.last_sealed = now_, .ranges = std::move(open.ranges)};
+  clear_for_reuse(open.ranges);
+}
+
+std::vector<ModuleRanges> Lanes::by_module(const OpenJob& open, uint32_t group) {
+  for (const auto& [module, range] : open.ranges) {
+    ++places_[module.value];
+  }
+  std::vector<ModuleRanges> lists;
+  if (auto& spare = spare_lists_[group]; !spare.empty()) {
+    lists = std::move(spare.back());
+    spare.pop_back();
+  }
+  uint32_t place = 0;
+  for (const ModuleId module : groups_[group].modules) {
+    if (places_[module.value] > 0) {
+      ModuleRanges& list = place < lists.size() ? lists[place] : lists.emplace_back();
+      list.module = module;
+      list.ranges.clear();
+      list.ranges.reserve(std::exchange(places_[module.value], place++));
+    }
+  }
+  lists.resize(place);
+  for (const auto& [module, range] : open.ranges) {
+    std::vector<SampleRange>& ranges = lists[places_[module.value]].ranges;
+    if (!ranges.empty() && ranges.back().end == range.begin) {
+      ranges.back().end = range.end;
+    } else {
+      ranges.push_back(range);
+    }
+  }
+  for (const ModuleRanges& list : lists) {
+    places_[list.module.value] = 0;
+  }
+  return lists;
 }
 
 void Lanes::finish(TaskNumber number, Duration fetch_time) {
   const auto entry = sealed_.extract(number);
   if (const Task& task = *entry.mapped(); task.job_class == JobClass::normal) {
     pace_.note_job(task.group, now_ - task.sealed, fetch_time);
+  }
+}
+
+void Lanes::reuse(uint32_t group, std::vector<ModuleRanges> spent) {
+  size_t ranges = 0;
+  for (const ModuleRanges& wanted : spent) {
+    ranges += wanted.ranges.capacity();
+  }
+  if (ranges > 0 && ranges <= most_spare_ranges && spare_lists_[group].size() < most_spare_jobs) {
+    spare_lists_[group].push_back(std::move(spent));
   }
 }
 

@@ -20,27 +20,26 @@ class Lanes {
  public:
   struct Key {
     Cohort cohort;
-    SharedLinks only;  ///< As in Wish.
+    SharedLinks only;  ///< As in FetchTerms.
     /// A lane of depth N + 1 asks again for the links that had passing gaps in the lane of depth N.
     uint32_t depth = 0;
 
     friend bool operator==(const Key&, const Key&) = default;
   };
   struct OpenJob {
-    std::shared_ptr<Task> task;
+    TaskPtr task;
     uint64_t bytes = 0;
     uint64_t most_bytes = 0;
-    uint64_t fragments = 0;
     Instant last_sealed;
-    size_t last_dependants = 0;
+    /// In the order of their requests. To append to a list for each module would miss the cache each time.
+    std::vector<std::pair<ModuleId, SampleRange>> ranges;
   };
   struct Lane {
     Key key;
     Coverage coverage;
-    std::vector<ByClass<OpenJob>> open;                     ///< By group.
-    ByClass<std::vector<std::vector<SampleRange>>> ranges;  ///< Those of the open jobs, by module.
+    std::vector<ByClass<OpenJob>> open;  ///< By group.
   };
-  /// Samples that a plan wants of one module.
+  /// Samples that a row wants of one module.
   struct Request {
     ModuleId module;
     SampleRange range;
@@ -61,20 +60,23 @@ class Lanes {
   /// For the jobs that are opened from now on: the size of their parts, if the trigger in hand is large.
   void set_stripe_bytes(std::optional<uint64_t> bytes) { stripe_bytes_ = bytes; }
   /// Returns the task that will fetch the samples.
-  const std::shared_ptr<Task>& request(Lane& lane, const Plan& plan, const Request& wanted);
+  Task& request(Lane& lane, TriggerId trigger, HeldTime held, const Request& wanted);
   /// `has_room` is as in PlanningInput.
   void seal_due_jobs(std::span<const ByClass<bool>> has_room);
 
   /// A task is kept from its sealing until it is finished.
-  const std::shared_ptr<Task>& sealed(TaskNumber number) const { return sealed_.at(number); }
+  Task& sealed(TaskNumber number) const { return *sealed_.at(number); }
   /// `fetch_time` is as in Progress.
   void finish(TaskNumber number, Duration fetch_time);
+  /// Takes Progress::spent.
+  void reuse(uint32_t group, std::vector<ModuleRanges> spent);
 
  private:
   Lane& find_or_open(const Key& key);
-  bool can_join(const Lane& lane, const OpenJob& open, const Plan& plan, const Request& wanted) const;
+  bool can_join(const OpenJob& open, HeldTime held, const Request& wanted) const;
   void seal_if_due(Lane& lane, uint32_t group, JobClass job_class, bool has_room);
   void seal(Lane& lane, uint32_t group, JobClass job_class);
+  std::vector<ModuleRanges> by_module(const OpenJob& open, uint32_t group);
 
   Geometry detector_;
   const ReadoutGroups& groups_;
@@ -82,11 +84,14 @@ class Lanes {
   JobPace pace_;
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Coverage blank_coverage_;
+  std::vector<uint32_t> places_;  ///< By module. Only by_module() has any but zeros in it.
+  /// By group. A busy one has the same modules in each job, and would allocate a list for each.
+  std::vector<std::vector<std::vector<ModuleRanges>>> spare_lists_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;
   Lane* last_ = nullptr;
   std::optional<uint64_t> stripe_bytes_;
-  absl::flat_hash_map<TaskNumber, std::shared_ptr<Task>> sealed_;
+  absl::flat_hash_map<TaskNumber, TaskPtr> sealed_;
   TaskNumber last_number_;
 
   // The round in hand.

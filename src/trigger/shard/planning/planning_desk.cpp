@@ -3,49 +3,40 @@
 namespace pluck {
 namespace {
 
-constexpr size_t most_waiting_wishes = 8192;
-/// More is planned at once, so that admission sees the backlog before it judges the next trigger.
+/// No more wait for a round on another thread, since admission does not see them.
 constexpr uint64_t most_unplanned_bytes = 16U << 20;
-/// Enough for most_waiting_wishes on a few modules each, and as many records.
+/// Enough for 8,192 rows on a few modules each, and as many records.
 constexpr int64_t work_per_round = 4 * Budget::for_a_loop;
 /// The planner sorts this many in a few milliseconds.
 constexpr uint64_t many_gaps = 1U << 16;
-/// A round with this many wishes is worth the waking of a thread, and so are those that soon follow it.
-constexpr size_t least_offloaded_wishes = 128;
-constexpr Duration loaded_spell = 20ms;
-constexpr Duration loaded_interval = 500us;
 /// The planner also has to learn of builders that come and go.
 constexpr Duration longest_interval = 10ms;
 
-void add_records(PlanningOutput& output, PieceBatch& batch) {
-  const auto first_list = static_cast<uint32_t>(batch.lists.size());
-  std::ranges::move(output.lists, std::back_inserter(batch.lists));
-  for (auto& [id, lists, missing, awaited] : output.records) {
-    const bool has_lack = !missing.empty() || awaited != nullptr;
-    batch.pieces.push_back({id, static_cast<uint32_t>(lists.size()), has_lack});
-    for (const auto [list, packs] : lists) {
-      batch.prefixes.push_back({first_list + list, packs});
-    }
-    if (has_lack) {
-      batch.lacks.push_back({std::move(missing), std::move(awaited)});
-    }
+void append(PieceBatch&& more, PieceBatch& batch) {
+  if (batch.pieces.empty()) {
+    batch = std::move(more);
+    return;
   }
+  const auto first_list = static_cast<uint32_t>(batch.lists.size());
+  for (const auto [list, packs] : more.prefixes) {
+    batch.prefixes.push_back({first_list + list, packs});
+  }
+  batch.pieces.insert(batch.pieces.end(), more.pieces.begin(), more.pieces.end());
+  std::ranges::move(more.lists, std::back_inserter(batch.lists));
+  std::ranges::move(more.lacks, std::back_inserter(batch.lacks));
 }
 
 }  // namespace
 
 PlanningDesk::PlanningDesk(World& world, const Config& config, const ShardBlock& block,
-                           Dispatcher& dispatcher, Budget& budget, bool has_own_thread)
+                           Dispatcher& dispatcher)
     : world_(world),
       block_(block),
-      has_own_thread_(has_own_thread),
       oldest_shared_(2 * Coverage::length(config)),
       detector_(config.detector),
       dispatcher_(dispatcher),
-      budget_(budget),
       work_(std::make_shared<Work>(config, block, world_.now())),
       last_round_(world_.now()),
-      loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
 
 void PlanningDesk::set_terms(PlanningTerms terms, const LogState& log) {
@@ -64,17 +55,11 @@ void PlanningDesk::set_terms(PlanningTerms terms, const LogState& log) {
   }
 }
 
-void PlanningDesk::plan(Wish&& wish, uint64_t new_bytes, Instant now) {
-  input_since_ = std::min(input_since_, now);
-  input_bytes_ += std::min(wish.bytes(detector_), new_bytes);
-  input_work_ += Budget::per_trigger + std::ssize(wish.modules);
-  input_.wishes.push_back(std::move(wish));
-  ++unrecorded_;
-  if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent() && !may_hold_many_gaps()) {
-    start_round(world_.now())();
-    budget_.spend(work_->output.work);
-    finish_round_if_done();
-  }
+void PlanningDesk::plan(FetchBatch batch) {
+  input_since_ = std::min(input_since_, world_.now());
+  input_work_ += batch.work();
+  unrecorded_ += batch.rows.size();
+  input_.batches.push_back(std::move(batch));
 }
 
 void PlanningDesk::on_progress(Progress progress) {
@@ -98,8 +83,18 @@ std::vector<ModuleId> PlanningDesk::modules_over_share() const {
 }
 
 bool PlanningDesk::is_full() const {
-  return is_behind_ || input_.wishes.size() > most_waiting_wishes || input_work_ > work_per_round ||
-         (may_hold_many_gaps() && input_bytes_ > most_unplanned_bytes);
+  return is_behind_ || input_work_ > work_per_round ||
+         (may_hold_many_gaps() && input_bytes() > most_unplanned_bytes);
+}
+
+uint64_t PlanningDesk::input_bytes() const {
+  uint64_t bytes = 0;
+  for (const FetchBatch& batch : input_.batches) {
+    for (uint32_t row = 0; row < batch.rows.size(); ++row) {
+      bytes += detector_.module_bytes(batch.rows[row].samples) * batch.modules_of(row).size();
+    }
+  }
+  return bytes;
 }
 
 bool PlanningDesk::may_hold_many_gaps() const {
@@ -113,15 +108,10 @@ Instant PlanningDesk::step(const SharedLinks& silent) {
   }
   finish_round_if_done();
   if (const Instant now = world_.now(); now >= next_round()) {
-    if (input_.wishes.size() >= least_offloaded_wishes || is_behind_) {
-      loaded_until_ = now + loaded_spell;
-    }
     if (unrecorded_ == 0 && now > gaps_at_ + oldest_shared_) {
       gaps_ = 0;
     }
-    world_.offload(
-        (now < loaded_until_ && !has_own_thread_) || may_hold_many_gaps() ? Worker::same : Worker::none,
-        start_round(now));
+    world_.offload(may_hold_many_gaps() ? Worker::same : Worker::none, start_round(now));
     finish_round_if_done();
   }
   return next_round();
@@ -131,13 +121,8 @@ Instant PlanningDesk::next_round() const {
   if (is_under_way_) {
     return never;
   }
-  if (due_ <= last_round_) {
-    return last_round_;
-  }
-  if (input_.wishes.empty() && input_.progress.empty()) {
-    return std::min(due_, last_round_ + longest_interval);
-  }
-  return last_round_ < loaded_until_ ? last_round_ + loaded_interval : last_round_;
+  const bool has_input = !input_.batches.empty() || !input_.progress.empty();
+  return has_input ? last_round_ : std::min(due_, last_round_ + longest_interval);
 }
 
 std::function<void()> PlanningDesk::start_round(Instant now) {
@@ -155,14 +140,13 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   std::swap(input_, work_->input);
   input_.forget = {};
   input_.refused_samples.clear();
-  input_bytes_ = 0;
   input_work_ = 0;
   round_input_since_ = std::exchange(input_since_, never);
   is_under_way_ = true;
   return [work = work_] {
     work->planner.run(work->input, work->output);
     work->input.progress.clear();
-    clear_for_reuse(work->input.wishes);
+    work->input.batches.clear();
     work->is_done.store(true, std::memory_order_release);
   };
 }
@@ -186,8 +170,8 @@ void PlanningDesk::finish_round_if_done() {
       dispatcher_.submit(std::move(order));
     }
   }
-  unrecorded_ -= std::ranges::count(output.records, SharedLinks{}, &PlanningOutput::Record::awaited);
-  add_records(output, pieces_);
+  unrecorded_ -= output.pieces.final_pieces();
+  append(std::move(output.pieces), pieces_);
   if (round_input_since_ != never) {
     round_times_.add(world_.now() - round_input_since_);
   }

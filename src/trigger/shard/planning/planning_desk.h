@@ -13,17 +13,16 @@
 namespace pluck {
 
 /// A shard's end of its Planner. It gathers the input, has one round of planning under way at a time, and
-/// passes on what comes of it. A shard that is inline has its rounds run on another thread under load.
+/// passes on what comes of it. A round runs at once, unless the planner holds so many gaps that it might be a
+/// long step. Then it runs on another thread.
 class PlanningDesk {
  public:
-  /// `budget` is that of the loop that calls plan().
-  PlanningDesk(World& world, const Config& config, const ShardBlock& block, Dispatcher& dispatcher,
-               Budget& budget, bool has_own_thread);
+  PlanningDesk(World& world, const Config& config, const ShardBlock& block, Dispatcher& dispatcher);
 
   /// `log` is for LeftPackIndex::take_from(), and must last until the next call.
   void set_terms(PlanningTerms terms, const LogState& log);
-  /// A final piece comes of it. `new_bytes` are at least those that no earlier unsaved trigger needed.
-  void plan(Wish&& wish, uint64_t new_bytes, Instant now);
+  /// A final piece comes of each row.
+  void plan(FetchBatch batch);
   void on_progress(Progress progress);
   PieceBatch take_pieces() { return std::exchange(pieces_, {}); }
   /// `silent` is as in ReadoutReview.
@@ -47,6 +46,8 @@ class PlanningDesk {
   };
 
   Instant next_round() const;
+  /// Of the batches that wait for a round, without sharing.
+  uint64_t input_bytes() const;
   /// Whether the planner may hold so many gaps that one record or window of them would be a long step.
   bool may_hold_many_gaps() const;
   /// Returns the work of the round.
@@ -55,11 +56,9 @@ class PlanningDesk {
 
   World& world_;
   const ShardBlock& block_;
-  bool has_own_thread_;
   Duration oldest_shared_;
   Geometry detector_;
   Dispatcher& dispatcher_;
-  Budget& budget_;
   std::shared_ptr<Work> work_;
   PlanningInput input_;
   SharedLinks silent_;
@@ -67,9 +66,8 @@ class PlanningDesk {
   const LogState* log_ = nullptr;
   std::map<TaskNumber, LeftPackIndex::Taken> taken_;  ///< Until the task's first Progress.
   PieceBatch pieces_;
-  uint64_t input_bytes_ = 0;
-  int64_t input_work_ = 0;   ///< Of the wishes, at least, in the units of a Budget.
-  uint64_t unrecorded_ = 0;  ///< Wishes that have no final record yet.
+  int64_t input_work_ = 0;   ///< Of the batches, at least, in the units of a Budget.
+  uint64_t unrecorded_ = 0;  ///< Rows that have no final record yet.
   uint64_t gaps_ = 0;        ///< Those reported since the planner last held none.
   Instant gaps_at_;          ///< When the last came.
   Instant input_since_ = never;
@@ -82,7 +80,6 @@ class PlanningDesk {
   bool is_intake_behind_ = false;
   Instant last_round_;
   Instant due_ = never;
-  Instant loaded_until_;
   std::vector<JobClass> module_classes_;
 };
 

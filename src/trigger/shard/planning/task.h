@@ -1,82 +1,83 @@
 #pragma once
 
-#include <memory>
-#include <optional>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <vector>
 
 #include "trigger/model/planning.h"
 
 namespace pluck {
 
-struct Task;
-using Tasks = absl::InlinedVector<std::shared_ptr<Task>, 3>;
+class PlannedBatch;
 
-struct SharedWindow;
-using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
-
-/// The planner's side of a trigger: the tasks that between them have all of its samples. A long trigger has a
-/// SharedWindow for each of its modules instead.
-struct Plan : Wish {
-  uint64_t round = 0;       ///< In which it began.
-  uint32_t unfinished = 0;  ///< How many things it waits for.
-  bool is_shared_window = false;
-  bool is_held_up = false;                ///< Whether it has had to wait for a retry.
-  JobClass job_class = JobClass::normal;  ///< Its class, on modules that are within their share.
-  Tasks tasks;
-  SharedWindows windows;
+/// One of a batch's uses.
+struct UseRef {
+  PlannedBatch* batch = nullptr;
+  uint32_t use = 0;
 };
 
-/// The union of long windows on one module that end at nearly the same time, planned as if it were one
-/// trigger.
-struct SharedWindow : Plan {
-  size_t most_shared_jobs = 0;
-  std::vector<Plan*> dependants;  ///< Until it is finished.
-  bool is_closed = false;
+/// Where rows get samples from: a Task or a SharedWindow. It never leaves its Planner, which only one thread
+/// runs at a time.
+struct Source : boost::intrusive_ref_counter<Source, boost::thread_unsafe_counter> {
+  explicit Source(bool window) : is_window(window) {}
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  virtual ~Source() = default;
 
-  // Once it is finished, or has all but the links `listed_but`.
-  SharedLinks listed_but;
-  PackList packs;  ///< By descending Task::end, so that a window that begins later needs only the first.
-  std::vector<SampleIndex> pack_ends;
-  std::vector<Gap> missing;  ///< Merged.
-  uint64_t last_round = 0;   ///< The round whose output last had its packs, and where.
-  uint32_t list_place = 0;
+  bool is_window;
+  uint64_t last_row = 0;    ///< The turn of the row that last took it up, so that a row lists it once.
+  uint64_t last_stint = 0;  ///< That of the batch that last took it up, and its use there.
+  uint32_t last_use = 0;
+  uint32_t list_place = 0;  ///< Where its packs are in the output of `last_round`.
+  uint64_t last_round = 0;
+  PackList packs;                  ///< Null until a task's first report, or until a window's are listed.
+  std::vector<UseRef> dependants;  ///< The uses that have rows waiting for it.
 };
 
 /// The planner's side of a job and its retries.
-struct Task {
+struct Task final : Source {
   struct PassingGaps {
     uint64_t round = 0;     ///< In which they were reported.
     std::vector<Gap> gaps;  ///< Merged.
   };
 
-  TriggerId last_trigger;
-  JobClass job_class = JobClass::normal;
-  bool is_forgotten = false;  ///< By the Coverage.
-  uint32_t group = 0;
-  SampleIndex end;  ///< Of its latest range.
-  Instant created;
-  Instant sealed;
-  decltype(Wish::held) held{};    ///< That of its triggers, more or less.
-  SharedLinks only;               ///< That of its triggers.
-  RangeSet<LinkId> asked_again;   ///< Unless it is empty, the task is for these links alone.
-  uint32_t serial = 0;            ///< Its name in the Coverage.
-  std::vector<Plan*> dependants;  ///< Those that wait for it.
+  Task() : Source(false) {}
 
-  PackList packs;                           ///< Null until the first report.
-  std::shared_ptr<const TakenPacks> taken;  ///< If it has any. They are the last of `packs`.
-  std::vector<Gap> gaps;                    ///< Merged, and without the passing ones.
-  std::vector<PassingGaps> passing;         ///< See task_gaps.h.
-  Awaited awaited;
-
-  uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
-  uint64_t last_round = 0;  ///< The round whose output last had its packs, and where.
-  uint32_t list_place = 0;
-
-  bool has_gaps() const { return !gaps.empty() || !passing.empty(); }
+  /// Whether a trigger on these modules, which ascend, has to wait for it.
+  bool keeps_waiting(std::span<const ModuleId> modules) const {
+    return packs == nullptr || (is_awaiting && std::ranges::any_of(modules, [this](ModuleId module) {
+                                  return std::ranges::binary_search(awaited.modules, module);
+                                }));
+  }
   /// Whether, of one module's links, it asks again for just these.
   bool asks_again_for(const RangeSet<LinkId>& links, LinkRange module) const {
     return (RangeSet<LinkId>{{module}} & asked_again) == links;
   }
+
+  // All that sharing it usually reads comes first. A late window finds none of it in the cache.
+  JobClass job_class = JobClass::normal;
+  bool is_forgotten = false;  ///< By the Coverage.
+  bool is_awaiting = false;   ///< Whether `awaited` has any modules.
+  bool has_gaps = false;      ///< Of either kind.
+  HeldTime held{};            ///< That of its triggers, more or less.
+  uint32_t pack_count = 0;
+  uint32_t serial = 0;  ///< Its name in the Coverage.
+  TriggerId last_trigger;
+  Instant created;
+  SampleIndex end;  ///< Of its latest range.
+
+  uint32_t group = 0;
+  Instant sealed;
+  SharedLinks only;                         ///< That of its triggers.
+  RangeSet<LinkId> asked_again;             ///< Unless it is empty, the task is for these links alone.
+  std::shared_ptr<const TakenPacks> taken;  ///< If it has any. They are the last of `packs`.
+  std::vector<Gap> gaps;                    ///< Merged, and without the passing ones.
+  std::vector<PassingGaps> passing;         ///< See task_gaps.h.
+  Awaited awaited;
+  SharedLinks judged_for;  ///< The last silent links that `awaited` was compared with, and the result.
+  bool awaits_only_those = false;
 };
+
+using TaskPtr = boost::intrusive_ptr<Task>;
 
 }  // namespace pluck

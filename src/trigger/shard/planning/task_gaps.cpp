@@ -9,9 +9,9 @@ bool is_lasting(const Gap& gap) {
   return gap.reason != GapReason::not_arrived && gap.reason != GapReason::readout_unreachable;
 }
 
-/// Whether the plan asks again for these samples, wherever it uses their task.
-bool asks_again(const Plan& plan, const Task::PassingGaps& passing) {
-  return passing.round <= plan.round;
+/// Whether the row asks again for these samples, wherever it uses their task.
+bool asks_again(RowRef row, const Task::PassingGaps& passing) {
+  return passing.round <= row.batch->round();
 }
 
 /// Calls `visit` with each of the merged gaps that reaches into the range. Links without gaps cost nothing.
@@ -29,21 +29,22 @@ void for_each_gap(const std::vector<Gap>& gaps, LinkRange links, SampleRange ran
 }
 
 /// A very large trigger has a job for every module many times over, so the other modules must cost nothing.
-void add_gaps(const std::vector<Gap>& gaps, const Plan& plan, const Geometry& detector,
-              std::vector<Gap>& missing) {
+void add_gaps(const std::vector<Gap>& gaps, RowRef row, const Geometry& detector, std::vector<Gap>& missing) {
   if (gaps.empty()) {
     return;
   }
-  const auto first = std::ranges::lower_bound(plan.modules, detector.module_of(gaps.front().link));
-  const auto end = std::ranges::upper_bound(plan.modules, detector.module_of(gaps.back().link));
+  const std::span<const ModuleId> modules = row.modules();
+  const auto first = std::ranges::lower_bound(modules, detector.module_of(gaps.front().link));
+  const auto end = std::ranges::upper_bound(modules, detector.module_of(gaps.back().link));
   for (const ModuleId module : std::ranges::subrange(first, end)) {
-    add_gaps(gaps, detector.links_of(module), plan.samples, missing);
+    add_gaps(gaps, detector.links_of(module), row.samples(), missing);
   }
 }
 
 }  // namespace
 
 void note_gaps(Task& task, std::vector<Gap> gaps, uint64_t round) {
+  task.has_gaps = task.has_gaps || !gaps.empty();
   const auto passing = std::ranges::partition(gaps, is_lasting);
   if (passing.begin() != gaps.begin()) {
     task.gaps.insert(task.gaps.end(), gaps.begin(), passing.begin());
@@ -55,7 +56,7 @@ void note_gaps(Task& task, std::vector<Gap> gaps, uint64_t round) {
   }
 }
 
-Lack first_lack(const Task& task, const Plan& plan, LinkRange links, SampleRange range) {
+Lack first_lack(const Task& task, RowRef row, LinkRange links, SampleRange range) {
   Lack lack{range};
   const auto note = [&](const Gap& gap) {
     const bool lacks_first = gap.range.contains(range.begin);
@@ -65,18 +66,18 @@ Lack first_lack(const Task& task, const Plan& plan, LinkRange links, SampleRange
     }
   };
   for (const Task::PassingGaps& passing : task.passing) {
-    if (asks_again(plan, passing)) {
+    if (asks_again(row, passing)) {
       for_each_gap(passing.gaps, links, lack.range, note);
     }
   }
   return lack;
 }
 
-void add_gaps(const Task& task, const Plan& plan, const Geometry& detector, std::vector<Gap>& missing) {
-  add_gaps(task.gaps, plan, detector, missing);
+void add_gaps(const Task& task, RowRef row, const Geometry& detector, std::vector<Gap>& missing) {
+  add_gaps(task.gaps, row, detector, missing);
   for (const Task::PassingGaps& passing : task.passing) {
-    if (!asks_again(plan, passing)) {
-      add_gaps(passing.gaps, plan, detector, missing);
+    if (!asks_again(row, passing)) {
+      add_gaps(passing.gaps, row, detector, missing);
     }
   }
 }
