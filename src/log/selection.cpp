@@ -3,6 +3,7 @@
 #include <Random123/philox.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 namespace pluck {
@@ -10,44 +11,6 @@ namespace {
 
 /// The year 2250. It leaves room to add lengths of time to any valid window without overflow.
 constexpr DetectorTime last_time = detector_time(8'836'000'000'000'000'000);
-
-/// The weights of the modules that have not been drawn, laid end to end. Sums of blocks spare a draw the walk
-/// through thousands of them.
-class Urn {
- public:
-  explicit Urn(std::span<const uint32_t> weights) : weights_(weights.begin(), weights.end()) {
-    for (size_t first = 0; first < weights.size(); first += block_size) {
-      const auto block = weights.subspan(first, std::min(block_size, weights.size() - first));
-      total_ += block_sums_.emplace_back(std::accumulate(block.begin(), block.end(), uint64_t{0}));
-    }
-  }
-
-  uint64_t total() const { return total_; }
-
-  /// Takes out the module whose weight covers the point.
-  ModuleId take(uint64_t point) {
-    PLUCK_CHECK(point < total_);
-    uint32_t block = 0;
-    for (; point >= block_sums_[block]; ++block) {
-      point -= block_sums_[block];
-    }
-    uint32_t module = block * block_size;
-    for (; point >= weights_[module]; ++module) {
-      point -= weights_[module];
-    }
-    const uint32_t weight = std::exchange(weights_[module], 0);
-    block_sums_[block] -= weight;
-    total_ -= weight;
-    return ModuleId{module};
-  }
-
- private:
-  static constexpr size_t block_size = 64;
-
-  absl::InlinedVector<uint32_t, 256> weights_;
-  absl::InlinedVector<uint64_t, 4> block_sums_;
-  uint64_t total_ = 0;
-};
 
 struct SelectorCheck {
   const RunSettings& settings;
@@ -74,8 +37,13 @@ struct SelectorCheck {
 
   Result<> operator()(RandomModules random) const {
     const std::span<const uint32_t> weights = settings.selection.weights;
-    const size_t drawable = weights.size() - std::ranges::count(weights, 0U);
-    if (random.count == 0 || random.count > drawable) {
+    const auto has_weight = [](uint32_t weight) { return weight > 0; };
+    uint32_t lacking = random.count;
+    for (auto next = weights.begin(); lacking > 0 && next != weights.end(); ++next) {
+      lacking -= has_weight(*next) ? 1 : 0;
+    }
+    if (random.count == 0 || lacking > 0) {
+      const auto drawable = std::ranges::count_if(weights, has_weight);
       return bad_input("random.count: must be from 1 to {}, the number of modules with a weight", drawable);
     }
     return {};
@@ -105,6 +73,7 @@ struct Selection {
   const RunSettings& settings;
   const Decision& decision;
   uint32_t cursor;
+  std::optional<Urn>& kept_urn;
   uint32_t total = settings.detector.modules;
 
   ModuleList operator()(const ListedModules& listed) const { return sorted_once_each(listed.modules); }
@@ -121,7 +90,7 @@ struct Selection {
 
   /// Draws without replacement: each draw picks a point in the weight that is left.
   ModuleList operator()(RandomModules random) const {
-    Urn urn(settings.selection.weights);
+    Urn& urn = kept_urn ? *kept_urn : kept_urn.emplace(settings.selection.weights);
     const auto time = static_cast<uint64_t>(nanoseconds(decision.t));
     const auto name = static_cast<uint64_t>(checksum(std::as_bytes(std::span(decision.key))));
     ModuleList modules;
@@ -129,19 +98,29 @@ struct Selection {
       const uint64_t bits = r123::Philox4x64()({{time, name, draw}}, {{settings.selection.seed}})[0];
       modules.push_back(urn.take(static_cast<uint64_t>((__uint128_t{bits} * urn.total()) >> 64)));
     }
+    for (const ModuleId module : modules) {
+      urn.put_back(module, settings.selection.weights[module.value]);
+    }
     std::ranges::sort(modules);
     return modules;
   }
 
   ModuleList operator()(const ActiveModules& active) const {
-    ModuleList struck;
+    // Hits come in any order, and sorting hundreds would take longer than decoding them.
+    constexpr uint32_t word_bits = 64;
+    absl::InlinedVector<uint64_t, 16> words(total / word_bits + 1);
     for (const Hit& hit : active.hits) {
-      const ModuleId module = settings.detector.module_of(hit.link);
-      if (hit.charge >= settings.selection.min_charge && (struck.empty() || struck.back() != module)) {
-        struck.push_back(module);
+      const uint32_t module = settings.detector.module_of(hit.link).value;
+      const uint64_t counts = hit.charge >= settings.selection.min_charge ? 1 : 0;
+      words[module / word_bits] |= counts << (module % word_bits);
+    }
+    ModuleList struck;
+    for (uint32_t word = 0; word < words.size(); ++word) {
+      for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
+        struck.emplace_back(word * word_bits + std::countr_zero(bits));
       }
     }
-    return with_neighbours(sorted_once_each(std::move(struck)), std::min(active.neighbours, total));
+    return with_neighbours(struck, std::min(active.neighbours, total));
   }
 
   ModuleList with_neighbours(const ModuleList& struck, uint32_t reach) const {
@@ -191,9 +170,9 @@ Result<> check_selector(const Selector& selector, const RunSettings& settings) {
   return std::visit(SelectorCheck{settings}, selector);
 }
 
-Result<ModuleList> select_modules(const Decision& decision, const RunSettings& settings, uint32_t cursor) {
-  PLUCK_TRY(check_selector(decision.selector, settings));
-  return std::visit(Selection{settings, decision, cursor}, decision.selector);
+Result<ModuleList> ModuleSelection::of(const Decision& decision, uint32_t cursor) {
+  PLUCK_TRY(check_selector(decision.selector, settings_));
+  return std::visit(Selection{settings_, decision, cursor, urn_}, decision.selector);
 }
 
 ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor) {

@@ -4,6 +4,7 @@
 
 #include "core/result.h"
 #include "format/page.h"
+#include "log/urn.h"
 
 namespace pluck {
 
@@ -12,9 +13,25 @@ Result<> check_decision(const Decision& decision);
 
 Result<> check_selector(const Selector& selector, const RunSettings& settings);
 
-/// The modules, ascending, or why the selector is invalid. Random draws follow from the run's seed and the
-/// decision's key and time, so a draw that lands on a busy module does not decide the next one.
-Result<ModuleList> select_modules(const Decision& decision, const RunSettings& settings, uint32_t cursor);
+/// Selects for any number of decisions, and prepares the weights only once. The settings must outlive it.
+class ModuleSelection {
+ public:
+  explicit ModuleSelection(const RunSettings& settings) : settings_(settings) {}
+
+  /// The modules, ascending, or why the selector is invalid. Random draws follow from the run's seed and the
+  /// decision's key and time, so a draw that lands on a busy module does not decide the next one.
+  Result<ModuleList> of(const Decision& decision, uint32_t cursor);
+
+ private:
+  const RunSettings& settings_;
+  std::optional<Urn> urn_;  ///< From the first draw on. Between two decisions it is whole.
+};
+
+/// The same for one decision.
+inline Result<ModuleList> select_modules(const Decision& decision, const RunSettings& settings,
+                                         uint32_t cursor) {
+  return ModuleSelection(settings).of(decision, cursor);
+}
 
 /// Between runs the cursor may be that of a larger detector.
 ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor);

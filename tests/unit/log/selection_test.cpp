@@ -36,6 +36,17 @@ TEST(Selection, ActivityTakesNeighboursWithoutWrapping) {
   EXPECT_THAT(chosen(ActiveModules{hits, UINT32_MAX}), ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
+TEST(Selection, HitsInAnyOrderGiveEachModuleOnce) {
+  const RunSettings large{{128, 10, 1, 640ns}, {{}, 100, 42}};
+  ActiveModules active;
+  for (const uint32_t link : {1279U, 640U, 0U, 639U, 1270U, 5U}) {
+    active.hits.push_back({LinkId{link}, {}, 100});
+  }
+  active.hits.push_back({LinkId{700}, {}, 99});
+  EXPECT_THAT(select_modules({.selector = active}, large, 0).value(),
+              ElementsAre(ModuleId{0}, ModuleId{63}, ModuleId{64}, ModuleId{127}));
+}
+
 TEST(Selection, RandomDrawsFollowTheWeights) {
   std::array<int, 6> drawn{};
   for (int64_t t = 1; t <= 80'000; ++t) {
