@@ -33,10 +33,11 @@ struct HotRegion {
   double spread = 1;  ///< The ratio of the longest window to the shortest.
   uint32_t modules = 5;
   uint32_t chosen = 5;
+  uint32_t hits = 0;  ///< With some, they select the modules, and not a list.
   double late_s = 0;  ///< Each window ends up to this long before it is sent.
 
-  Source source(const TrafficSpec& spec, DetectorTime origin, Slice slice) const {
-    return [*this, spec, origin, number = uint64_t{slice.index}, slice,
+  Source source(const TrafficSpec& spec, Geometry detector, DetectorTime origin, Slice slice) const {
+    return [*this, spec, detector, origin, number = uint64_t{slice.index}, slice,
             random = std::mt19937_64(spec.seed + slice.index)]() mutable {
       const DetectorTime end = origin + from_seconds(static_cast<double>(number) / spec.rate_hz);
       ListedModules listed;
@@ -45,9 +46,17 @@ struct HotRegion {
         listed.modules = sorted_once_each(std::move(listed.modules));
       }
       const double length_s = std::uniform_real_distribution(window_s / spread, window_s)(random);
+      Selector selector = listed;
+      if (hits > 0) {
+        std::vector<Hit>& all = selector.emplace<ActiveModules>().hits;
+        while (all.size() < hits) {
+          const ModuleId module = listed.modules[random() % listed.modules.size()];
+          all.push_back({detector.links_of(module).begin, end - 1ns * (random() % 10'000), 1000});
+        }
+      }
       number += slice.count;
       const DetectorTime t = end - from_seconds(late_s * std::uniform_real_distribution()(random));
-      return Arrival{end, {}, {std::to_string(number), t, from_seconds(length_s), 0ns, "hot", listed}};
+      return Arrival{end, {}, {std::to_string(number), t, from_seconds(length_s), 0ns, "hot", selector}};
     };
   }
 };
@@ -75,8 +84,8 @@ class Rig final : public Machine {
   Rig(const Config& config, const Setup& setup)
       : cluster_(setup.delays),
         reception_(cluster_, config, *this,
-                   [this](Peer peer, std::shared_ptr<InboxItem> item) {
-                     leader_.inbox().add(peer, std::move(item));
+                   [this](Portion portion) {
+                     leader_.inbox().add(std::move(portion));
                      return true;
                    }),
         builders_(cluster_, config),
@@ -124,7 +133,7 @@ class Rig final : public Machine {
     cluster_.advance(0ns);
     builders_.step();
     const Instant due = leader_.step();
-    reception_.end_step(leader_.inbox().settings_for_porters());
+    reception_.end_step(leader_.inbox().settings());
     return std::min(due, cluster_.now() + tick);
   }
 
@@ -137,7 +146,7 @@ class Rig final : public Machine {
     for (Slice slice{0, setup_.clients}; slice.index < slice.count; ++slice.index) {
       Client& client = clients_[slice.index];
       const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), slice);
-      client.source = hot.window_s > 0 ? hot.source(spec, cluster_.clock(), slice)
+      client.source = hot.window_s > 0 ? hot.source(spec, config_.detector, cluster_.clock(), slice)
                                        : std::bind_front(&Traffic::next, traffic);
       client.next = client.source();
     }
@@ -330,6 +339,8 @@ int main(int count, char** arguments) {
   app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
   app.add_option("--late-spread", hot.late_s, "Seconds. The windows are sent up to this late")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--hits", hot.hits, "How many each decision has, on those modules")
+      ->check(CLI::Range(size_t{0}, pluck::max_hits));
   std::string mix = "mixed";
   app.add_option("--mix", mix)->check(CLI::IsMember(pluck::mix_names));
   pluck::Setup setup;

@@ -161,7 +161,7 @@ ninja -C build bench-sequencing && build/bench-sequencing
 |---|---|---|
 | `bench-building` | Runs the links, readout nodes and builders of `deep`, which fetch fragments of 20 kB, check and pack them, and drop the packs. `--over-tcp` has builders fetch as from another host, and `--waveform FILE` has the links replay a file. | Cores by role, GB/s, and GB for each CPU-second of readout nodes and builders |
 | `bench-codec FILE...` | Cuts files of one link's samples into pieces, and compresses them in the cache | The ratio in a pack, and the speed of each codec that the processor can run |
-| `bench-sequencing` | Plays `mixed` at 600 kHz into one leader in simulated time, without sockets. `--rate 20000 --window 2` plays overlapping windows of 2 s on five modules instead. `--host-speed 300` makes it striped `full` with modelled hosts of that many MB/s, and `--lose-host` loses one. `--excess 9` adds nine decisions beyond the credit for each. | Its sequencing thread's processor time and the log's bytes for each trigger, its longest step, refusals and the longest wait |
+| `bench-sequencing` | Plays `mixed` at 600 kHz into one leader in simulated time, without sockets. `--rate 20000 --window 2` plays overlapping windows of 2 s on five modules instead. `--host-speed 300` makes it striped `full` with modelled hosts of that many MB/s, and `--lose-hosts 1` loses one. `--array` has 600 modules on 200 hosts and four shard threads, and `--clients 256` that many clients. `--excess 9` adds nine decisions beyond the credit for each. | Each kind of thread's processor time and the log's bytes for each trigger, its longest step, refusals and the longest wait |
 | `bench-waits` | Runs the leader and the builders of striped `full` on 30 modelled machines, in simulated time. `--sick-for 5 --sick-disk 20` gives one a slow disk for 5 s, and `--apart 10` gives builders and storage nodes machines of their own. It shows how rules behave, and is no measurement of machines. | The waits by kind of trigger and by stage, refusals, and network bytes for each one kept |
 
 `bench-building` needs 16 GB of shared memory. The links write 10 GB/s however much is fetched, so give it cores that

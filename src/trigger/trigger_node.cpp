@@ -149,7 +149,7 @@ class TriggerNode : public Machine {
   Instant step() override {
     meter_.on_wake(context_.world);
     const Instant due = step_parts();
-    reception_.end_step(leader_ ? leader_->inbox().settings_for_porters() : nullptr);
+    reception_.end_step(leader_ ? leader_->inbox().settings() : nullptr);
     meter_.on_sleep(context_.world.now(), due);
     return due;
   }
@@ -213,9 +213,9 @@ class TriggerNode : public Machine {
   }
 
   /// A Porter's client has a session, since the end of that closes the connection.
-  bool on_decisions(Peer peer, std::shared_ptr<InboxItem> item) {
+  bool on_decisions(Portion portion) {
     if (is_serving()) {
-      leader_->inbox().add(peer, std::move(item));
+      leader_->inbox().add(std::move(portion));
     }
     return is_serving();
   }

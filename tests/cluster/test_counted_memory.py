@@ -18,7 +18,7 @@ MB = 10**6
 
 
 def test_waiting_decisions_take_little_memory_at_the_leader(running):
-    """The manual allows them 85 MB, and the test as much again for all else."""
+    """Their lists of modules would take 3 GB."""
     cluster = running(detector=MANY_MODULES, settings={"detector.hold_s": 4})
     cluster.pluck("run", "pause")
     pids, t = cluster.pids(*cluster.names("trigger")), now()

@@ -63,7 +63,7 @@ def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
             leader = cluster.leader()
             (pid,) = cluster.pids(leader)
             names = Path(f"/proc/{pid}/task").glob("*/comm")
-            (porter,) = [int(name.parent.name) for name in names if "porter" in name.read_text()]
+            porter = min(int(name.parent.name) for name in names if "porter" in name.read_text())
             if ptrace(attach, porter, None, None) != 0:
                 pytest.skip("this machine lets no single thread be halted")
             os.waitpid(porter, any_thread)

@@ -1,19 +1,46 @@
 #include "trigger/porter/porter.h"
 
+#include "format/trigger_messages.h"
+#include "trigger/model/intake_room.h"
+
 namespace pluck {
 namespace {
 
-constexpr size_t most_room = 1U << 20;
-/// More is left to the Inbox, which has several threads for it.
-constexpr size_t most_decoded_bytes = 128U << 10;
-/// Each client's part of a load costs the sequencing thread as much as a trigger does. Deliveries are so far
-/// apart that this takes a few percent of it, however finely the clients cut their batches.
-constexpr Duration pause_per_client = 40us;
-constexpr Duration shortest_pause = 1ms;
-constexpr Duration longest_pause = 5ms;
-constexpr Duration usual_stay = 10ms;
+constexpr Duration batch_interval = 1ms;
+/// The sequencer takes all loads in each step, so this stops the porter only while that thread stands still.
+constexpr size_t most_room_under_way = 8U << 20;
+/// Beyond this, clients with large queues keep their decisions. It lasts for long enough that the Throttle
+/// sees the backlog first.
+constexpr size_t most_room = 64U << 20;
+constexpr size_t message_overhead = 256;
+
+size_t room_of(const Message& message) {
+  return message_overhead + message.body.size() + message.payload.size();
+}
 
 }  // namespace
+
+size_t Porter::Waiting::room() const {
+  const auto* submissions = std::get_if<Submissions>(&what);
+  return submissions != nullptr ? message_overhead + submissions->bytes() : room_of(std::get<Message>(what));
+}
+
+size_t Porter::Waiting::decisions() const {
+  const auto* submissions = std::get_if<Submissions>(&what);
+  return submissions != nullptr ? submissions->count() : 0;
+}
+
+void Porter::enter(Queue& queue, const Waiting& waiting) {
+  queue.room += waiting.room();
+  room_ += waiting.room();
+  decisions_ += waiting.decisions();
+}
+
+void Porter::leave(Queue& queue, const Waiting& waiting) {
+  queue.room -= waiting.room();
+  room_ -= waiting.room();
+  decisions_ -= waiting.decisions();
+}
 
 void Porter::run(Errands errands) {
   for (auto& [peer, message] : errands.outgoing) {
@@ -23,79 +50,149 @@ void Porter::run(Errands errands) {
       world_.close(peer);
     }
   }
+  if (!can_deliver()) {
+    free_since_ = world_.now();
+  }
   settings_ = std::move(errands.settings);
-  const bool was_full = is_full();
   room_under_way_ -= errands.room_taken;
   if (errands.paused) {
     paused_ = std::move(*errands.paused);
+    resume_reading();
   }
-  if ((was_full || errands.paused) && !is_full()) {
-    world_.resume_reading();
-    for (const Peer peer : paused_) {
-      world_.pause_reading(peer);
+}
+
+void Porter::resume_reading() {
+  has_paused_others_ = false;
+  world_.resume_reading();
+  for (const Peer peer : paused_) {
+    world_.pause_reading(peer);
+  }
+}
+
+void Porter::drop(Peer peer) {
+  if (auto dropped = queues_.extract(peer); dropped && !dropped.mapped().waiting.empty()) {
+    for (const Waiting& waiting : dropped.mapped().waiting) {
+      leave(dropped.mapped(), waiting);
     }
+    std::erase(line_, peer);
   }
 }
 
-bool Porter::is_full() const {
-  return room_under_way_ + load_.room > most_room;
-}
-
+/// The client repeats whatever has had no final answer, so what still waits here is of no use.
 void Porter::on_close(Peer peer) {
-  --clients_;
-  load_.events.push_back({peer, {}});
+  drop(peer);
+  closed_.push_back(peer);
 }
 
 bool Porter::on_message(Peer peer, const Message& message) {
-  InboxItem*& last = last_items_[peer];
-  if (message.kind != Submit::kind) {
-    last = nullptr;
-    load_.events.push_back({peer, message});
-  } else if (last == nullptr || !last->extend(message)) {
-    auto item = std::make_shared<InboxItem>(message);
-    last = item.get();
-    load_.events.push_back({peer, std::move(item)});
+  Waiting waiting{message, world_.now()};
+  if (message.kind == Submit::kind) {
+    std::optional<Submissions> submissions = Submissions::of(message);
+    if (!submissions) {
+      return false;
+    }
+    waiting.what = std::move(*submissions);
   }
-  load_.room += sizeof(Event) + message.body.size() + message.payload.size();
-  if (is_full()) {
+  Queue& queue = queues_[peer];
+  if (queue.waiting.empty()) {
+    line_.push_back(peer);
+  }
+  enter(queue, queue.waiting.emplace_back(std::move(waiting)));
+  if (room_ > most_room && is_large_part(queue.room, room_, line_.size())) {
+    has_paused_others_ = true;
     world_.pause_reading(peer);
   }
   return true;
 }
 
-void Porter::decode() {
-  size_t bytes = room_under_way_;
-  for (const Event& event : load_.events) {
-    const auto* item = std::get_if<std::shared_ptr<InboxItem>>(&event.what);
-    if (item != nullptr && bytes + (*item)->bytes <= most_decoded_bytes) {
-      bytes += (*item)->bytes;
-      (*item)->settings = settings_;
-      (*item)->decode(config_);
-      delivered_.emplace_back(next_delivery_ + usual_stay, *item);
-    }
-  }
+bool Porter::can_deliver() const {
+  return settings_ != nullptr && room_under_way_ <= most_room_under_way;
 }
 
 Instant Porter::step() {
-  const Instant now = world_.now();
-  while (!delivered_.empty() && delivered_.front().first <= now) {
-    delivered_.pop_front();
+  if (!closed_.empty()) {
+    Load load;
+    for (const Peer peer : std::exchange(closed_, {})) {
+      load.letters.emplace_back(peer, std::nullopt);
+    }
+    deliver_(std::move(load));
   }
-  if (!load_.events.empty() && (now >= next_delivery_ || is_full())) {
-    deliver();
+  const auto is_ready = [this] { return !line_.empty() && can_deliver(); };
+  if (const Instant now = world_.now(); is_ready() && now >= next_delivery_) {
+    deliver(now);
+    next_delivery_ = line_.empty() ? now + batch_interval : now;
   }
-  return std::min(load_.events.empty() ? never : next_delivery_,
-                  delivered_.empty() ? never : delivered_.back().first);
+  if (has_paused_others_ && room_ <= most_room) {
+    resume_reading();
+  }
+  return is_ready() ? next_delivery_ : never;
 }
 
-void Porter::deliver() {
-  next_delivery_ = world_.now() + std::clamp(pause_per_client * clients_, shortest_pause, longest_pause);
-  if (settings_ != nullptr) {
-    decode();
+Duration Porter::wait_of(const Queue& queue, Instant now) const {
+  return now - std::max(queue.waiting.front().arrived, free_since_);
+}
+
+void Porter::deliver(Instant now) {
+  BatchMaker maker(settings_, config_, decisions_, room_);
+  Load load;
+  for (size_t turns = line_.size(); turns > 0 && !maker.is_full(); --turns) {
+    const Peer peer = line_.front();
+    Queue& queue = queues_.at(peer);
+    const bool has_part = std::holds_alternative<Submissions>(queue.waiting.front().what);
+    if (has_part) {
+      load.portions.push_back({.waited = wait_of(queue, now)});
+    }
+    if (!take_decisions(peer, queue, maker)) {
+      drop(peer);
+      world_.close(peer);
+      continue;
+    }
+    take_letters(peer, queue, load);
+    line_.pop_front();
+    if (!queue.waiting.empty()) {
+      line_.push_back(peer);
+      if (has_part) {
+        load.portions.back().next_waited = wait_of(queue, now);
+      }
+    }
   }
-  last_items_.clear();
-  room_under_way_ += load_.room;
-  deliver_(std::exchange(load_, {}));
+  const SharedBatch batch = std::move(maker).finish();
+  PLUCK_CHECK(batch->parts.size() == load.portions.size());
+  for (size_t index = 0; Portion & portion : load.portions) {
+    portion.batch = batch;
+    portion.part = batch->parts[index++];
+    load.room += bytes_of(*batch, portion.part);
+  }
+  room_under_way_ += load.room;
+  deliver_(std::move(load));
+}
+
+bool Porter::take_decisions(Peer peer, Queue& queue, BatchMaker& maker) {
+  while (!queue.waiting.empty() && !maker.is_full()) {
+    Waiting& first = queue.waiting.front();
+    auto* submissions = std::get_if<Submissions>(&first.what);
+    if (submissions == nullptr) {
+      break;
+    }
+    leave(queue, first);
+    const bool is_sound = maker.add(peer, *submissions);
+    if (!is_sound || submissions->count() > 0) {
+      enter(queue, first);
+      return is_sound;
+    }
+    queue.waiting.pop_front();
+  }
+  return true;
+}
+
+/// The decisions behind them are left to the next batch, since a command may change what becomes of those.
+void Porter::take_letters(Peer peer, Queue& queue, Load& load) {
+  for (; !queue.waiting.empty() && std::holds_alternative<Message>(queue.waiting.front().what);
+       queue.waiting.pop_front()) {
+    leave(queue, queue.waiting.front());
+    load.room += queue.waiting.front().room();
+    load.letters.emplace_back(peer, std::get<Message>(std::move(queue.waiting.front().what)));
+  }
 }
 
 }  // namespace pluck

@@ -1,35 +1,41 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 #include <set>
+#include <variant>
 
 #include "net/world.h"
-#include "trigger/model/inbox_item.h"
+#include "trigger/model/batch_maker.h"
+#include "trigger/model/portion.h"
 
 namespace pluck {
 
-/// Reads and writes some clients' connections on a thread of its own, and decodes their decisions.
+/// Reads and writes some clients' connections on a thread of its own, and makes one Batch at a time from the
+/// decisions of them all.
+///
+/// A batch goes at once if the last one went a millisecond ago or left something behind. So a lone decision
+/// never waits, and the sequencer's costs follow the decisions and not the clients' messages. The sessions
+/// take turns: one that fills a batch goes to the end of the line.
 ///
 /// It decides nothing and says nothing of its own, so a leader whose sequencing thread hangs falls silent.
 class Porter final : public Machine {
  public:
-  /// What has come from a client: the end of its connection, decisions, or any other message.
-  struct Event {
-    Peer peer;
-    std::variant<std::monostate, std::shared_ptr<InboxItem>, Message> what;
-  };
+  /// Any message but a Submit. Nothing stands for the end of the connection.
+  using Letter = std::pair<Peer, std::optional<Message>>;
+  /// A session's portion came before its letters.
   struct Load {
-    std::vector<Event> events;
+    std::vector<Portion> portions;  ///< All of one batch.
+    std::vector<Letter> letters;
     size_t room = 0;
   };
   /// What one step of the sequencing thread has for it.
   struct Errands {
-    /// Nothing stands for closing.
-    std::vector<std::pair<Peer, std::optional<Message>>> outgoing;
-    std::optional<std::set<Peer>> paused;  ///< All of them, if that has changed.
-    size_t room_taken = 0;                 ///< Of the loads that have arrived.
-    /// Those to decode for. Null while decisions queue, since they take less memory undecoded.
-    std::shared_ptr<const RunSettings> settings;
+    std::vector<Letter> outgoing;
+    std::optional<std::set<Peer>> paused;         ///< All of them, if that has changed.
+    size_t room_taken = 0;                        ///< Of the loads that have arrived.
+    std::shared_ptr<const RunSettings> settings;  ///< Null while the node does not lead.
   };
 
   /// `deliver` is called on the porter's thread.
@@ -38,29 +44,48 @@ class Porter final : public Machine {
 
   void run(Errands errands);
 
-  void on_open(Peer /*peer*/) override { ++clients_; }
   void on_close(Peer peer) override;
   bool on_message(Peer peer, const Message& message) override;
   Instant step() override;
 
  private:
-  bool is_full() const;
-  void decode();
-  void deliver();
+  struct Waiting {
+    std::variant<Submissions, Message> what;
+    Instant arrived;
+
+    size_t room() const;
+    size_t decisions() const;
+  };
+  struct Queue {
+    std::deque<Waiting> waiting;
+    size_t room = 0;
+  };
+
+  bool can_deliver() const;
+  void enter(Queue& queue, const Waiting& waiting);
+  void leave(Queue& queue, const Waiting& waiting);
+  Duration wait_of(const Queue& queue, Instant now) const;
+  /// False if one of them is malformed.
+  bool take_decisions(Peer peer, Queue& queue, BatchMaker& maker);
+  void take_letters(Peer peer, Queue& queue, Load& load);
+  void drop(Peer peer);
+  void deliver(Instant now);
+  void resume_reading();
 
   World& world_;
   const Config& config_;
   std::function<void(Load)> deliver_;
-  int64_t clients_ = 0;
-  Load load_;
-  absl::flat_hash_map<Peer, InboxItem*>
-      last_items_;  ///< Those in `load_` that are their client's last event.
-  Instant next_delivery_;
-  /// Items are kept until then, so that most are freed here. Another thread would need this one's arena.
-  std::deque<std::pair<Instant, std::shared_ptr<InboxItem>>> delivered_;
-  size_t room_under_way_ = 0;
-  std::set<Peer> paused_;
   std::shared_ptr<const RunSettings> settings_;
+  absl::node_hash_map<Peer, Queue> queues_;
+  std::deque<Peer> line_;  ///< Those whose queues are not empty.
+  std::vector<Peer> closed_;
+  size_t room_ = 0;  ///< This and the next are of all queues.
+  size_t decisions_ = 0;
+  Instant next_delivery_;
+  size_t room_under_way_ = 0;
+  Instant free_since_;     ///< Until then it waited for the sequencer, which is no client's backlog.
+  std::set<Peer> paused_;  ///< By the sequencer.
+  bool has_paused_others_ = false;
 };
 
 }  // namespace pluck

@@ -1,18 +1,31 @@
 #include "trigger/porter/reception.h"
 
-#include "trigger/model/prefetch.h"
+#include <cmath>
+
+#include "net/strangers.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t clients_per_door = 48;
+/// Loads are in decisions a second. This one takes about a quarter of a core.
+constexpr double busy_load = 400'000;
+/// A client may turn out to fill a porter by itself, so it counts as busy until it has had time to show that.
+constexpr double load_of_newcomer = 2 * busy_load;
+/// Of the heartbeats and answers that any client gets.
+constexpr double load_of_client = 2'000;
+constexpr size_t bytes_per_decision = 192;
+constexpr size_t decisions_per_message = 10;
+constexpr Duration load_time = 1s;
+constexpr Duration fading_interval = load_time / 16;
 constexpr size_t most_doors = 4;
+/// Each thread has a few descriptors, which must not use up those that are kept for questions and commands.
+constexpr size_t open_files_per_door = 256;
 constexpr Duration attempt_interval = 10s;
 constexpr Duration longest_standstill = 500ms;
 /// With more time between two steps this thread was held up itself, and perhaps the whole process.
 constexpr Duration longest_step = 25ms;
 /// A Porter is not woken just to hear that less than this has arrived.
-constexpr size_t least_reported_room = 32U << 10;
+constexpr size_t least_reported_room = 1U << 20;
 
 }  // namespace
 
@@ -34,12 +47,33 @@ bool Reception::Door::is_hung() const {
   return stood_still >= longest_standstill;
 }
 
+double Reception::Door::load() const {
+  const auto count = static_cast<double>(clients);
+  return work / seconds(load_time) + load_of_client * count + load_of_newcomer * std::min(newcomers, count);
+}
+
+void Reception::fade_loads() {
+  if (last_step_ < faded_at_ + fading_interval) {
+    return;
+  }
+  // Numbers that fade for ever would become subnormal, which is slow.
+  constexpr double negligible = 1e-3;
+  const double factor =
+      std::exp(-seconds(last_step_ - std::exchange(faded_at_, last_step_)) / seconds(load_time));
+  for (Door& door : doors_) {
+    for (double* amount : {&door.work, &door.newcomers}) {
+      *amount = *amount < negligible ? 0 : *amount * factor;
+    }
+  }
+}
+
 Reception::Door* Reception::choose_door() {
   Door* door = nullptr;
   for (Door& each : doors_) {
-    door = !each.is_hung() && (door == nullptr || each.clients < door->clients) ? &each : door;
+    door = !each.is_hung() && (door == nullptr || each.load() < door->load()) ? &each : door;
   }
-  if ((door == nullptr || door->clients >= clients_per_door) && doors_.size() < most_doors &&
+  if ((door == nullptr || door->load() >= busy_load) &&
+      doors_.size() < std::clamp<size_t>(limit_on_open_files() / open_files_per_door, 1, most_doors) &&
       now() >= next_attempt_) {
     if (std::unique_ptr<Branch> thread = world_.branch("porter")) {
       return &doors_.emplace_back(*this, std::move(thread));
@@ -50,14 +84,16 @@ Reception::Door* Reception::choose_door() {
 }
 
 void Reception::end_step(const std::shared_ptr<const RunSettings>& settings) {
+  const Instant before = std::exchange(last_step_, now());
+  fade_loads();
   for (const Peer peer : std::exchange(newcomers_, {})) {
     const Guest guest{choose_door(), world_.version_of(peer)};
     if (guest.door != nullptr && guest.door->branch->adopt(peer)) {
       guests_.emplace(peer, guest);
       ++guest.door->clients;
+      ++guest.door->newcomers;
     }
   }
-  const Instant before = std::exchange(last_step_, now());
   for (Door& door : doors_) {
     door.watch(std::min(last_step_ - before, longest_step));
     Porter::Errands& errands = door.errands;
@@ -75,22 +111,20 @@ void Reception::end_step(const std::shared_ptr<const RunSettings>& settings) {
 
 void Reception::take(Door& door, Porter::Load load) {
   door.errands.room_taken += load.room;
-  for (const Porter::Event& event : load.events) {
-    if (const auto* item = std::get_if<std::shared_ptr<InboxItem>>(&event.what)) {
-      prefetch(item->get());
+  door.work += static_cast<double>(load.room) / bytes_per_decision +
+               static_cast<double>(decisions_per_message * (load.portions.size() + load.letters.size()));
+  for (Portion& portion : load.portions) {
+    if (const Peer peer = portion.part.session; guests_.contains(peer) && !on_portion_(std::move(portion))) {
+      close(peer);
     }
   }
-  for (auto& [peer, what] : load.events) {
-    if (std::holds_alternative<std::monostate>(what)) {
+  for (const auto& [peer, message] : load.letters) {
+    if (!message) {
       guests_.erase(peer);
       --door.clients;
       node_.on_close(peer);
-    } else if (guests_.contains(peer)) {
-      auto* item = std::get_if<std::shared_ptr<InboxItem>>(&what);
-      if (!(item != nullptr ? on_item_(peer, std::move(*item))
-                            : node_.on_message(peer, std::get<Message>(what)))) {
-        close(peer);
-      }
+    } else if (guests_.contains(peer) && !node_.on_message(peer, *message)) {
+      close(peer);
     }
   }
 }

@@ -11,13 +11,16 @@ namespace pluck {
 /// clients that submit are with Porters, since a system call for each small batch would fill this thread.
 ///
 /// A client's messages keep their order both ways, so to the node a Porter is only a part of the network.
+///
+/// A connection stays with its Porter. A new one goes to the Porter with the least load, and a further Porter
+/// starts only if that is busy, since fewer make larger batches.
 class Reception final : public World {
  public:
   /// As Machine::on_message, for the Submits that a Porter has read.
-  using OnItem = std::function<bool(Peer, std::shared_ptr<InboxItem>)>;
+  using OnPortion = std::function<bool(Portion)>;
 
-  Reception(World& world, const Config& config, Machine& node, OnItem on_item)
-      : world_(world), config_(config), node_(node), on_item_(std::move(on_item)) {}
+  Reception(World& world, const Config& config, Machine& node, OnPortion on_portion)
+      : world_(world), config_(config), node_(node), on_portion_(std::move(on_portion)) {}
 
   /// Gives the connection to a Porter when the step ends, if a thread is to be had.
   void hand_over(Peer client) { newcomers_.insert(client); }
@@ -57,10 +60,14 @@ class Reception final : public World {
 
     void watch(Duration elapsed);
     bool is_hung() const;
+    /// In decisions a second, with all else that it does counted as such.
+    double load() const;
 
     std::unique_ptr<Branch> branch;
     Porter porter;
     size_t clients = 0;
+    double work = 0;       ///< In decisions. This and the next fade.
+    double newcomers = 0;  ///< Clients that have yet to show how much they send.
     Porter::Errands errands;
     std::set<Peer> paused;
     uint64_t posted = 0;  ///< This and the next two count errands.
@@ -73,17 +80,19 @@ class Reception final : public World {
     FormatVersion version;
   };
 
+  void fade_loads();
   Door* choose_door();
   void take(Door& door, Porter::Load load);
 
   World& world_;
   const Config& config_;
   Machine& node_;
-  OnItem on_item_;
+  OnPortion on_portion_;
   std::set<Peer> newcomers_;
   absl::flat_hash_map<Peer, Guest> guests_;  ///< The open connections that are with Porters.
   Instant next_attempt_;                     ///< To get a thread.
   Instant last_step_;
+  Instant faded_at_;
   std::deque<Door> doors_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "format/configuration.h"
 #include "format/pace_messages.h"
 #include "sim/scenarios/scenario.h"
 #include "trigger/model/budget.h"
@@ -87,6 +88,29 @@ TEST_P(Sequencer, ClientsAreAskedToSpaceTheirBatchesOnlyWhileManyAsk) {
   EXPECT_THAT(told, testing::Each(testing::Pair(testing::_, testing::SizeIs(testing::Le(4)))));
 }
 
+/// The ledger checks each trigger's modules by its run's seed.
+TEST_P(Sequencer, DecisionsBehindARollAreDrawnByTheNewRunsSeed) {
+  Trial& trial = begin();
+  answered(trial.submit(decision()));
+  Reconfigure other_seed{checksum_of(trial.config.source), configured_by(trial.config)};
+  ++other_seed.next.selection.seed;
+  carry_out(other_seed);
+  // So the porter has made its batches before the sequencer sees the command.
+  SimWorld& sequencer = trial.cluster.world(trial.leader());
+  sequencer.set_step_time(20ms);
+  trial.command(RollRun{RunNumber{2}});
+  std::vector<const Attempt*> attempts;
+  while (attempts.size() < 1500) {
+    attempts.push_back(&trial.submit(decision(RandomModules{1}, 1s, 1ms)));
+  }
+  trial.run_for(200ms);
+  sequencer.set_step_time(0ns);
+  for (const Attempt* attempt : attempts) {
+    ASSERT_EQ(answered(*attempt).complete, true);
+  }
+  EXPECT_EQ(run_of(attempts.back()->trigger.value()), RunNumber{2});
+}
+
 /// It is expected to fail.
 TEST_P(Sequencer, RequestsForTheStatusAreAnsweredWithinABudget) {
   struct Deaf : Machine {
@@ -113,7 +137,7 @@ TEST_P(Sequencer, RequestsForTheStatusAreAnsweredWithinABudget) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, Budget::for_a_loop) << "bug 106: one round answers all", "bug 106");
 }
 
-/// So a trickle of them has the sequencer decode all of the log again. It is expected to fail.
+/// So a trickle of them has workers decode all of the log again. It is expected to fail.
 TEST_P(Sequencer, ARetryOlderThanTheKeysCostsLittleHoweverFullItsPageIs) {
   Trial& trial = begin();
   const Decision old = trial.submit(decision(module(0), 0s, 1ms)).decision;

@@ -1,25 +1,31 @@
 #include "trigger/sequencer/intake/decision_search.h"
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
 
 constexpr uint64_t work_per_entry = 2;
+constexpr uint64_t work_per_page = 64;
+constexpr Limit most_readings{"pages that a search decodes at once", 16};
 
 }  // namespace
 
-DecisionSearch::DecisionSearch(BlobSource& blobs, const BlobRef& head, std::vector<OldDecision> sought,
-                               Instant now)
-    : blobs_(blobs), head_(head), sought_(std::move(sought)), progressed_at_(now) {
+DecisionSearch::DecisionSearch(World& world, BlobSource& blobs, const BlobRef& head,
+                               std::vector<OldDecision> sought, Instant now)
+    : world_(world), blobs_(blobs), head_(head), sought_(std::move(sought)), progressed_at_(now) {
   std::vector<DetectorTime> times;
   times.reserve(sought_.size());
   for (const OldDecision& decision : sought_) {
     times.push_back(decision.id.t);
   }
   std::ranges::sort(times);
+  RangeSet<DetectorTime> ranges;
   for (const DetectorTime t : times) {
-    times_.add({t, t + 1ns});
+    ranges.add({t, t + 1ns});
   }
-  scan([this](const PageContents& contents) { return times_.overlaps(contents.decision_times()); });
+  times_ = std::make_shared<RangeSet<DetectorTime>>(std::move(ranges));
+  scan([this](const PageContents& contents) { return times_->overlaps(contents.decision_times()); });
 }
 
 void DecisionSearch::scan(LogScan::Wanted wanted) {
@@ -30,9 +36,13 @@ void DecisionSearch::scan(LogScan::Wanted wanted) {
 
 bool DecisionSearch::advance(Instant now, Duration patience, Budget& budget) {
   while (!budget.is_spent()) {
-    if (const std::optional<Page> page = scan_->next()) {
-      take(*page, budget);
-    } else if (!scan_->finished() && now - progressed_at_ <= patience) {
+    if (!readings_.empty() && readings_.front()->is_done.load(std::memory_order_acquire)) {
+      take(*readings_.front(), budget);
+      readings_.pop_front();
+    } else if (std::optional<Page> page = readings_.size() < most_readings() ? scan_->next() : std::nullopt) {
+      budget.spend(work_per_page);
+      read(std::move(*page));
+    } else if (!readings_.empty() || (!scan_->finished() && now - progressed_at_ <= patience)) {
       return false;
     } else if (!scan_->finished()) {
       scan_->stop_waiting();
@@ -46,26 +56,42 @@ bool DecisionSearch::advance(Instant now, Duration patience, Budget& budget) {
   return false;
 }
 
-void DecisionSearch::take(const Page& page, Budget& budget) {
-  budget.spend(page.encoded_body.size() / Budget::decoded_bytes_per_unit);
-  const bool is_sound = page.for_each_entry(
-      [&](const Accepted& accepted) {
-        budget.spend(work_per_entry);
-        if (!seeks_records_ && times_.contains(accepted.decision.t)) {
-          const DecisionId id = DecisionId::of(accepted.decision);
-          matches_[accepted.trigger] = {id, fingerprint_of(accepted.decision)};
-          unsaved_[id.hash] = accepted.trigger;
+void DecisionSearch::Reading::find(const RangeSet<DetectorTime>& times, const RangeSet<TriggerId>& records) {
+  is_sound = page.for_each_entry(
+      [&](const Accepted& entry) {
+        if (times.contains(entry.decision.t)) {
+          accepted.emplace_back(entry.trigger,
+                                Match{DecisionId::of(entry.decision), fingerprint_of(entry.decision)});
         }
       },
-      [&](const Saved& saved) {
-        budget.spend(work_per_entry);
-        if (const auto match = matches_.find(saved.trigger); seeks_records_ && match != matches_.end()) {
-          match->second.complete = saved.missing.empty();
-          unsaved_.erase(match->second.id.hash);
+      [&](const Saved& entry) {
+        if (records.contains(entry.trigger)) {
+          saved.emplace_back(entry.trigger, entry.missing.empty());
         }
       });
-  if (!is_sound) {
-    note_hole({page.header.contents});
+  is_done.store(true, std::memory_order_release);
+}
+
+void DecisionSearch::read(Page page) {
+  const auto reading = readings_.emplace_back(std::make_shared<Reading>());
+  reading->page = std::move(page);
+  world_.offload(Worker::any,
+                 [reading, times = times_, records = records_] { reading->find(*times, *records); });
+}
+
+void DecisionSearch::take(const Reading& reading, Budget& budget) {
+  budget.spend(work_per_entry * (reading.accepted.size() + reading.saved.size()));
+  for (const auto& [trigger, match] : reading.accepted) {
+    matches_[trigger] = match;
+    unsaved_[match.id.hash] = trigger;
+  }
+  for (const auto& [trigger, is_complete] : reading.saved) {
+    Match& match = matches_.at(trigger);
+    match.complete = is_complete;
+    unsaved_.erase(match.id.hash);
+  }
+  if (!reading.is_sound) {
+    note_hole({reading.page.header.contents});
   }
 }
 
@@ -83,9 +109,9 @@ void DecisionSearch::search_for_records() {
     triggers.add({trigger, trigger + 1});
   }
   seeks_records_ = true;
-  scan([triggers = std::move(triggers)](const PageContents& contents) {
-    return triggers.overlaps(contents.saved);
-  });
+  times_ = std::make_shared<RangeSet<DetectorTime>>();
+  records_ = std::make_shared<RangeSet<TriggerId>>(std::move(triggers));
+  scan([this](const PageContents& contents) { return records_->overlaps(contents.saved); });
 }
 
 bool DecisionSearch::put_back(KeyIndex& keys, Budget& budget) {

@@ -3,13 +3,16 @@
 namespace pluck {
 namespace {
 
-constexpr size_t crowded_bytes = 48U << 20;
-/// Beyond this, clients with large queues keep their decisions. The others can add a third as much.
-constexpr size_t full_bytes = 64U << 20;
-constexpr size_t bytes_decoded_ahead = 2U << 20;
-constexpr size_t group_bytes = 128U << 10;
-constexpr size_t least_offloaded_bytes = 8U << 10;
-constexpr size_t modules_per_cost = 256;
+constexpr size_t crowded_bytes = room_for_an_outage / 4 * 3;
+/// Beyond this, clients with large queues keep their decisions.
+constexpr size_t full_bytes = room_for_an_outage;
+/// A decision of 20 bytes may select thousands of modules. Behind this backlog, rows that take so many times
+/// their encoded bytes wait in that form.
+constexpr size_t roomy_bytes = 16U << 20;
+constexpr size_t most_inflation = 32;
+constexpr size_t item_overhead = 256;
+/// For so long a session that is held may keep the batches in memory that it has a part of.
+constexpr Duration longest_attachment = 1s;
 constexpr int64_t work_per_step = Budget::for_a_loop / 8;
 /// Each session makes the rest of a step longer. With a fixed part, many would leave little time to take
 /// their decisions.
@@ -17,22 +20,20 @@ constexpr int64_t sessions_per_part = 32;
 /// What an item costs apart from its decisions.
 constexpr uint64_t work_per_item = 16;
 constexpr uint64_t bytes_per_work = 256;
+/// For putting one into a batch.
+constexpr uint64_t work_per_row = 4;
 
 }  // namespace
 
 Inbox::Inbox(World& world, const Config& config, Budget& budget, Hooks hooks)
     : world_(world), config_(config), budget_(budget), hooks_(std::move(hooks)) {}
 
-/// A quarter of the mean, or more.
-bool Inbox::is_large(const Queue& queue) const {
-  return 4 * queue.bytes * turns_.size() >= bytes_;
-}
-
 Inbox::Backlog Inbox::backlog_of(const Queue& queue) const {
-  if (queue.items.empty()) {
+  const Instant since = queue.items.empty() ? queue.porter_since : queue.items.front().arrived;
+  if (since == never) {
     return {};
   }
-  return {std::max(0ns, reviewed_at_ - std::max(queue.items.front()->arrived, held_up_at_)),
+  return {std::max(0ns, reviewed_at_ - std::max(since, held_up_at_)),
           bytes_ > crowded_bytes && is_large(queue)};
 }
 
@@ -47,30 +48,56 @@ Inbox::Backlog Inbox::backlog_of(Peer peer) const {
 }
 
 bool Inbox::add(Peer peer, const Message& message) {
-  if (message.kind != Submit::kind && message.kind != Excess::kind && message.kind != Command::kind) {
-    return false;
+  if (message.kind == Excess::kind || message.kind == Command::kind) {
+    append(peer, queues_[peer], {message, world_.now()});
+    return true;
   }
-  add(peer, std::make_shared<Item>(message));
-  return true;
+  std::optional<Submissions> submissions =
+      message.kind == Submit::kind ? Submissions::of(message) : std::nullopt;
+  if (submissions) {
+    append(peer, queues_[peer], {std::move(*submissions), world_.now()});
+  }
+  return submissions.has_value();
 }
 
-void Inbox::add(Peer peer, std::shared_ptr<Item> item) {
+void Inbox::add(Portion portion) {
+  const Instant now = world_.now();
+  const Instant arrived = now - portion.waited;
+  const Peer peer = portion.part.session;
   Queue& queue = queues_[peer];
+  queue.porter_since = portion.next_waited ? now - *portion.next_waited : never;
+  const auto& [batch, part, waited, next_waited] = portion;
+  const size_t encoded = batch->encoded_starts[part.end] - batch->encoded_starts[part.begin];
+  if (bytes_ > roomy_bytes && bytes_of(*batch, part) > item_overhead + most_inflation * encoded) {
+    append(peer, queue, {Submissions(*batch, part), arrived});
+  } else {
+    append(peer, queue, {std::move(portion), arrived});
+  }
+}
+
+void Inbox::append(Peer peer, Queue& queue, Item item) {
   if (queue.items.empty()) {
     queue.turn = std::max(queue.turn, turn_);
     turns_.emplace(queue.turn, peer);
   }
-  item->arrived = world_.now();
-  queue.bytes += item->room();
-  bytes_ += item->room();
-  queue.items.push_back(std::move(item));
+  measure(queue, queue.items.emplace_back(std::move(item)));
   if (bytes_ > full_bytes && is_large(queue)) {
     world_.pause_reading(peer);
   }
 }
 
-std::shared_ptr<const RunSettings> Inbox::settings_for_porters() const {
-  return bytes_ <= bytes_decoded_ahead / 2 ? settings() : nullptr;
+void Inbox::measure(Queue& queue, Item& item) {
+  size_t room = item_overhead;
+  if (const auto* portion = std::get_if<Portion>(&item.what)) {
+    room += bytes_of(*portion->batch, portion->part);
+  } else if (const auto* submissions = std::get_if<Submissions>(&item.what)) {
+    room += submissions->bytes();
+  } else {
+    room += std::get<Message>(item.what).body.size() + std::get<Message>(item.what).payload.size();
+  }
+  queue.bytes = queue.bytes - item.room + room;
+  bytes_ = bytes_ - item.room + room;
+  item.room = room;
 }
 
 void Inbox::on_close(Peer peer) {
@@ -80,57 +107,28 @@ void Inbox::on_close(Peer peer) {
   }
 }
 
-/// A decision of a few bytes may select every module, so on a large detector fewer bytes are worth a thread.
-void Inbox::start_decoding(std::vector<std::shared_ptr<Item>> items, size_t bytes) {
-  const size_t cost = bytes * (1 + config_.detector.modules / modules_per_cost);
-  for (const std::shared_ptr<Item>& item : items) {
-    item->settings = hooks_.settings();
-    item->is_decoded.store(false, std::memory_order_relaxed);
-  }
-  world_.offload(cost < least_offloaded_bytes ? Worker::none : Worker::any,
-                 [items = std::move(items), &config = config_] {
-                   for (const std::shared_ptr<Item>& item : items) {
-                     item->decode(config);
-                   }
-                 });
+void Inbox::turn_back(Queue& queue, Item& item) {
+  const Portion portion = std::get<Portion>(std::move(item.what));
+  item.what = Submissions(*portion.batch, portion.part);
+  measure(queue, item);
+  budget_.spend(item.room / bytes_per_work);
 }
 
-/// Whether the item is decoded for the present settings. If they have changed, its decoding begins again.
-bool Inbox::make_ready(const std::shared_ptr<Item>& item) {
-  if (item->is_decoded.load(std::memory_order_acquire) && item->settings != hooks_.settings()) {
-    start_decoding({item}, item->bytes);
-  }
-  return item->is_decoded.load(std::memory_order_acquire);
-}
-
-/// Waking a thread costs as much as decoding dozens of decisions, so items go to one in large groups.
-void Inbox::decode_ahead() {
-  std::vector<std::shared_ptr<Item>> group;
-  size_t bytes = 0;
-  const auto hand_over = [&] { start_decoding(std::exchange(group, {}), std::exchange(bytes, 0)); };
-  for (const auto& [turn, peer] : turns_) {
-    Queue& queue = queues_.at(peer);
-    const size_t most_started = bytes_decoded_ahead / turns_.size();
-    const bool has_room = queue.started_bytes <= most_started / 2;
-    while (has_room && queue.started < queue.items.size() && queue.started_bytes <= most_started) {
-      const std::shared_ptr<Item>& item = queue.items[queue.started++];
-      queue.started_bytes += item->bytes;
-      if (item->settings == nullptr) {
-        group.push_back(item);
-        bytes += item->bytes;
-      }
-      if (bytes >= group_bytes) {
-        hand_over();
-      }
+/// One row in each batch would keep all that the others have sent in memory, for as long as it is held.
+void Inbox::detach(Queue& queue) {
+  const Instant old = reviewed_at_ - longest_attachment;
+  for (; queue.detached < queue.items.size() && queue.items[queue.detached].arrived < old &&
+         !budget_.is_spent();
+       ++queue.detached) {
+    Item& item = queue.items[queue.detached];
+    if (const auto* portion = std::get_if<Portion>(&item.what);
+        portion != nullptr && portion->batch->parts.size() > 1) {
+      turn_back(queue, item);
     }
-  }
-  if (!group.empty()) {
-    hand_over();
   }
 }
 
 bool Inbox::step() {
-  decode_ahead();
   // With a budget of its own, the step's last turn ends with it. Otherwise a step would do up to half as much
   // again, depending on how the clients have cut their batches.
   const int64_t work =
@@ -145,12 +143,11 @@ bool Inbox::step() {
 }
 
 bool Inbox::take_turns() {
-  bool any_needs_decoding = false;
   for (auto next = turns_.begin(); next != turns_.end();) {
     const std::pair<int64_t, Peer> place = *next;
     Queue& queue = queues_.at(place.second);
-    any_needs_decoding = any_needs_decoding || queue.started == 0;
-    if (queue.started == 0 || !make_ready(queue.items.front()) || hooks_.holds(place.second)) {
+    if (hooks_.holds(place.second)) {
+      detach(queue);
       ++next;
     } else if (budget_.is_spent()) {
       return true;
@@ -159,22 +156,20 @@ bool Inbox::take_turns() {
       next = turns_.upper_bound(place);
     }
   }
-  return any_needs_decoding;
+  return false;
 }
 
 void Inbox::take_turn(Peer peer, Queue& queue) {
   const int64_t left_before = budget_.left();
   budget_.spend(work_per_item);
   if (pass_on(peer, queue)) {
-    const size_t size = queue.items.front()->bytes;
-    const size_t room = queue.items.front()->room();
-    stays_.add(world_.now() - queue.items.front()->arrived);
+    const Item& item = queue.items.front();
+    stays_.add(world_.now() - item.arrived);
+    queue.bytes -= item.room;
+    bytes_ -= item.room;
+    budget_.spend(item.room / bytes_per_work);
     queue.items.pop_front();
-    --queue.started;
-    queue.started_bytes -= size;
-    queue.bytes -= room;
-    bytes_ -= room;
-    budget_.spend(size / bytes_per_work);
+    queue.detached -= std::min<size_t>(queue.detached, 1);
   }
   turns_.erase({queue.turn, peer});
   turn_ = std::max(turn_, queue.turn);
@@ -184,21 +179,46 @@ void Inbox::take_turn(Peer peer, Queue& queue) {
   }
 }
 
-bool Inbox::pass_on(Peer peer, Queue& queue) {
-  Item& item = *queue.items.front();
-  PLUCK_CHECK(item.settings == hooks_.settings());
-  if (auto* candidates = std::get_if<std::vector<Candidate>>(&item.content)) {
-    item.passed = hooks_.on_batch(peer, *candidates, item.passed, backlog_of(queue));
-    return item.passed == candidates->size();
+bool Inbox::make_batch(Peer peer, Queue& queue) {
+  Item& item = queue.items.front();
+  auto& submissions = std::get<Submissions>(item.what);
+  BatchMaker maker(settings(), config_, submissions.count(), submissions.bytes());
+  const bool is_sound = maker.add(peer, submissions);
+  const SharedBatch batch = std::move(maker).finish();
+  budget_.spend(work_per_row * batch->size() + batch->encoded.size() / Budget::decoded_bytes_per_unit);
+  if (!is_sound) {
+    return false;
   }
-  if (const auto* excess = std::get_if<Excess>(&item.content)) {
-    hooks_.on_excess(peer, *excess);
-  } else if (const auto* command = std::get_if<Command>(&item.content)) {
-    hooks_.on_command(peer, *command);
-  } else {
-    hooks_.on_malformed(peer);
+  if (submissions.count() > 0) {
+    measure(queue, item);
+    queue.items.push_front({Portion{}, item.arrived});
+    ++queue.detached;
   }
+  queue.items.front().what = Portion{batch, batch->parts.front()};
+  measure(queue, queue.items.front());
   return true;
+}
+
+bool Inbox::pass_on(Peer peer, Queue& queue) {
+  const auto first = [&]() -> auto* { return &queue.items.front().what; };
+  if (const auto* message = std::get_if<Message>(first())) {
+    if (!dispatch<Excess>(*message, [&](const Excess& excess) { hooks_.on_excess(peer, excess); }) &&
+        !dispatch<Command>(*message, [&](const Command& command) { hooks_.on_command(peer, command); })) {
+      hooks_.on_malformed(peer);
+    }
+    return true;
+  }
+  if (const auto* made = std::get_if<Portion>(first());
+      made != nullptr && made->batch->settings != settings()) {
+    turn_back(queue, queue.items.front());
+  }
+  if (std::holds_alternative<Submissions>(*first()) && !make_batch(peer, queue)) {
+    hooks_.on_malformed(peer);
+    return true;
+  }
+  auto& [batch, part, waited, next_waited] = std::get<Portion>(*first());
+  part.begin = hooks_.on_batch(*batch, part, backlog_of(queue));
+  return part.begin == part.end;
 }
 
 }  // namespace pluck

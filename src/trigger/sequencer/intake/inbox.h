@@ -6,29 +6,35 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <variant>
 
 #include "core/histogram.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
+#include "trigger/model/batch_maker.h"
 #include "trigger/model/budget.h"
-#include "trigger/model/inbox_item.h"
+#include "trigger/model/intake_room.h"
+#include "trigger/model/portion.h"
 
 namespace pluck {
 
-/// Clients' batches and commands, with a queue for each session.
+/// Clients' decisions and commands, with a queue for each session.
 ///
 /// Until this is full, the leader reads its sockets as fast as they fill, so a backlog forms here, where the
-/// Throttle sees its age, and not unseen in the network. What no Porter has decoded is decoded on other
-/// threads meanwhile, which leaves the sequencing thread only what depends on order.
+/// Throttle sees its age, and not unseen in the network. Decisions come as parts of the Porters' batches. A
+/// few have to be put into a batch here, on their turn: a session's first, those that a new run has
+/// overtaken, and those that would take too much memory meanwhile.
 ///
 /// The sessions that have something waiting get equal parts of the thread: the next turn goes to the one that
 /// has spent least of the budget, and an idle one saves nothing up. So one that asks little waits for no
-/// other's backlog.
+/// other's backlog, not even in the same batch.
 class Inbox {
  public:
   /// How far behind the leader is with one session.
   struct Backlog {
-    Duration delay{};  ///< For how long its oldest item has waited for a leader that was not held up.
+    /// For how long its oldest decision has waited, here or with its Porter, for a leader that was not held
+    /// up.
+    Duration delay{};
     /// Whether the inbox is running out of room, and this session has a large part of it.
     bool crowds = false;
   };
@@ -37,8 +43,8 @@ class Inbox {
     std::function<std::shared_ptr<const RunSettings>()> settings;
     /// Whether the session's items must wait for now.
     std::function<bool(Peer)> holds;
-    /// Takes candidates from the given place on, and returns the place to go on from.
-    std::function<size_t(Peer, std::span<Candidate>, size_t, Backlog)> on_batch;
+    /// Takes rows from the front of the part, and returns the first that is left.
+    std::function<uint32_t(const Batch&, Batch::Part, Backlog)> on_batch;
     std::function<void(Peer, const Excess&)> on_excess;
     std::function<void(Peer, const Command&)> on_command;
     std::function<void(Peer)> on_malformed;
@@ -48,7 +54,7 @@ class Inbox {
 
   /// Takes a Submit, an Excess or a Command. False if it is none of them.
   bool add(Peer peer, const Message& message);
-  void add(Peer peer, std::shared_ptr<InboxItem> item);
+  void add(Portion portion);
   /// Drops the session's items.
   void on_close(Peer peer);
   /// Passes on a millisecond's worth or so, while the budget lasts. True if more is ready.
@@ -59,29 +65,34 @@ class Inbox {
   Backlog backlog_of(Peer peer) const;
   /// Those by which decisions are examined.
   std::shared_ptr<const RunSettings> settings() const { return hooks_.settings(); }
-  /// The same, or null while so much waits that no more should come decoded.
-  std::shared_ptr<const RunSettings> settings_for_porters() const;
-  /// How long the items that have left spent here.
+  /// How long the items that have left spent here, and with their Porters.
   const CoarseHistogram& stays() const { return stays_; }
 
  private:
-  using Item = InboxItem;
-
+  struct Item {
+    std::variant<Portion, Submissions, Message> what;
+    Instant arrived;
+    size_t room = 0;
+  };
   struct Queue {
-    std::deque<std::shared_ptr<Item>> items;
+    std::deque<Item> items;
     size_t bytes = 0;
-    size_t started = 0;  ///< This many of the first items are decoded or being decoded.
-    size_t started_bytes = 0;
-    int64_t turn = 0;  ///< Grows by the units of budget that the session spends.
+    size_t detached = 0;           ///< So many of the first items keep no other session's rows in memory.
+    Instant porter_since = never;  ///< Since when its Porter has had more of it.
+    int64_t turn = 0;              ///< Grows by the units of budget that the session spends.
   };
 
-  bool is_large(const Queue& queue) const;
+  bool is_large(const Queue& queue) const { return is_large_part(queue.bytes, bytes_, turns_.size()); }
   Backlog backlog_of(const Queue& queue) const;
-  void start_decoding(std::vector<std::shared_ptr<Item>> items, size_t bytes);
-  bool make_ready(const std::shared_ptr<Item>& item);
-  void decode_ahead();
+  void append(Peer peer, Queue& queue, Item item);
+  /// Counts what it takes now.
+  void measure(Queue& queue, Item& item);
+  void turn_back(Queue& queue, Item& item);
+  void detach(Queue& queue);
   bool take_turns();
   void take_turn(Peer peer, Queue& queue);
+  /// Puts a batch of the first item's decisions in front. False if they are malformed.
+  bool make_batch(Peer peer, Queue& queue);
   /// False if some of the first item is left.
   bool pass_on(Peer peer, Queue& queue);
 

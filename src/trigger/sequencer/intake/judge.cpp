@@ -40,7 +40,7 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       budget_(budget),
       hooks_(std::move(hooks)),
       whole_log_(whole_log_of(context, log.committed_state())),
-      old_decisions_(whole_log_, keys, budget,
+      old_decisions_(world_, whole_log_, keys, budget,
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); },
                       .on_no_room = [this](Peer session) { sessions_.close(session); }}) {}
@@ -78,46 +78,39 @@ bool Judge::holds(Peer peer) const {
          (awaiting != awaiting_room_.end() && admission_.awaits_room(awaiting->second));
 }
 
-size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog) {
+uint32_t Judge::on_batch(const Batch& batch, Batch::Part part, Inbox::Backlog backlog) {
+  const auto [peer, first, end] = part;
   const bool has_waited = awaiting_room_.erase(peer) > 0;
-  if (!sessions_.expect_answers(peer, first == 0 && !has_waited ? candidates.size() : 0)) {
+  if (!sessions_.is_open(peer)) {
     sessions_.close(peer);
-    return candidates.size();
+    return end;
   }
   Throttle::Account& account = throttle_.account_of(peer);
   is_late_ = throttle_.is_late(account, backlog);
   too_many_ = 0;
   const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
-  const std::shared_ptr<const RunSettings> settings = runs_.settings();
-  const auto prefetch_for = [this](const Candidate& candidate) {
-    keys_.prefetch(candidate.id);
-    prefetch(candidate.encoded.data());
-  };
-  size_t i = first;
-  // A small batch is over before the loop's own prefetching tells.
-  prefetch(candidates.data() + first, std::min(2 * prefetch_distance, candidates.size() - first));
-  for (const Candidate& next :
-       candidates.subspan(first, std::min(prefetch_distance, candidates.size() - first))) {
-    prefetch_for(next);
+  // The rows beyond the part are those of the next sessions, whose turns are likely to follow.
+  const auto prefetch_key = [&](uint32_t row) { keys_.prefetch(batch.ids[std::min(row, batch.size() - 1)]); };
+  for (uint32_t row = first; row < std::min<uint32_t>(end, first + prefetch_distance); ++row) {
+    prefetch_key(row);
   }
-  for (; i < candidates.size() && (i == first || budget_.left() > last_unit); ++i) {
-    prefetch(&candidates[std::min(i + 2 * prefetch_distance, candidates.size() - 1)]);
-    prefetch_for(candidates[std::min(i + prefetch_distance, candidates.size() - 1)]);
-    Candidate& candidate = candidates[i];
-    budget_.spend(complete_selection(candidate, *settings));
-    if (i > first || !has_waited) {
-      candidate.is_modest = account.count(candidate);
-    }
-    if (!judge({peer, candidate.tag}, candidate, Turn::first)) {
+  uint32_t row = first;
+  for (; row < end && (row == first || budget_.left() > last_unit); ++row) {
+    prefetch_key(row + prefetch_distance);
+    Candidate candidate = row_of(batch, row);
+    candidate.is_modest = row == first && has_waited ? throttle_.is_modest(peer) : account.count(candidate);
+    if (!judge({peer, batch.tags[row]}, candidate, Turn::first)) {
       awaiting_room_[peer] = admission_.bytes_of(candidate);
       break;
     }
-    candidate.modules.clear();  // The batch stays until its last decision is judged.
   }
   pass_on_refusals();
   throttle_.count_late(account, too_many_);
   is_late_ = false;
-  return i;
+  if (!sessions_.expect_answers(peer, row - first)) {
+    sessions_.close(peer);
+  }
+  return row;
 }
 
 /// A decision whose time is far from the present may deserve another refusal than `busy`, so it is asked for
@@ -152,9 +145,9 @@ void Judge::on_excess(Peer peer, const Excess& excess) {
 
 Candidate Judge::read_again(ByteView decision) {
   Decoder decoder(decision);
-  Candidate candidate = read_candidate(decoder, *runs_.settings(), config_).value();
-  budget_.spend(decision.size() / Budget::decoded_bytes_per_unit +
-                complete_selection(candidate, *runs_.settings()));
+  ModuleSelection selection(*runs_.settings());
+  Candidate candidate = read_row(decoder, selection, config_).value();
+  budget_.spend(decision.size() / Budget::decoded_bytes_per_unit);
   return candidate;
 }
 
@@ -171,7 +164,7 @@ void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) 
 }
 
 bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
-  if (candidate.validity == Candidate::Validity::malformed) {
+  if (candidate.validity == Validity::malformed) {
     refuse(waiter, {RefusalReason::invalid, candidate.problem});
     return true;
   }
@@ -220,7 +213,7 @@ bool Judge::on_no_room(Waiter waiter, const Candidate& candidate, const Refusal&
 
 /// In their order of precedence.
 std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool conflicts) {
-  if (candidate.validity != Candidate::Validity::valid) {
+  if (candidate.validity != Validity::valid) {
     return Refusal{RefusalReason::invalid, candidate.problem};
   }
   // A window needs one clock, of those that it could be meant for, by which it is neither too early nor too

@@ -43,8 +43,8 @@ class Judge {
   /// Whether the session's decisions must wait: it has many that wait for the log, or its next one waits for
   /// its room on the disks to be allocated.
   bool holds(Peer peer) const;
-  /// Judges one turn's worth, from `first` on. Returns where to go on.
-  size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
+  /// Judges one turn's worth, from the front of the part. Returns the first row that is left.
+  uint32_t on_batch(const Batch& batch, Batch::Part part, Inbox::Backlog backlog);
   void on_excess(Peer peer, const Excess& excess);
   void on_own_refusals(Peer peer, uint32_t decisions);
   const std::vector<RefusalTally>& refusals() const { return tallies_; }

@@ -22,8 +22,8 @@ size_t bytes_of(const OldDecision& decision) {
 
 }  // namespace
 
-OldDecisions::OldDecisions(BlobSource& blobs, KeyIndex& keys, Budget& budget, Hooks hooks)
-    : blobs_(blobs), keys_(keys), budget_(budget), hooks_(std::move(hooks)) {}
+OldDecisions::OldDecisions(World& world, BlobSource& blobs, KeyIndex& keys, Budget& budget, Hooks hooks)
+    : world_(world), blobs_(blobs), keys_(keys), budget_(budget), hooks_(std::move(hooks)) {}
 
 bool OldDecisions::Queue::add(OldDecision decision) {
   if (bytes >= max_waiting_bytes) {
@@ -79,7 +79,7 @@ void OldDecisions::start(Queue& queue, const BlobRef& head, Instant now) {
   while (!queue.waiting.empty() && sought.size() < most_sought()) {
     sought.push_back(queue.take());
   }
-  queue.search.emplace(blobs_, head, std::move(sought), now);
+  queue.search.emplace(world_, blobs_, head, std::move(sought), now);
 }
 
 void OldDecisions::finish_searches_if_ready(Instant now) {

@@ -31,7 +31,7 @@ class OldDecisions {
     std::function<void(Peer session)> on_no_room;
   };
 
-  OldDecisions(BlobSource& blobs, KeyIndex& keys, Budget& budget, Hooks hooks);
+  OldDecisions(World& world, BlobSource& blobs, KeyIndex& keys, Budget& budget, Hooks hooks);
 
   /// False if too many are waiting.
   bool add(Waiter waiter, const DecisionId& id, ByteView decision);
@@ -61,6 +61,7 @@ class OldDecisions {
   /// True if that ends the search.
   bool advance(Queue& queue, Instant now, Duration patience);
 
+  World& world_;
   BlobSource& blobs_;
   KeyIndex& keys_;
   Budget& budget_;

@@ -1,10 +1,10 @@
 #include "trigger/sequencer/intake/reprieve.h"
 
+#include "trigger/model/intake_room.h"
+
 namespace pluck {
 namespace {
 
-/// About half a million decisions.
-constexpr size_t most_bytes = 64U << 20;
 /// A last chance comes this long before the first sample leaves the buffer.
 constexpr Duration time_to_claim = 100ms;
 /// For each review, on decisions that still find no room. That is about a thousand small ones.
@@ -30,7 +30,7 @@ bool Reprieve::put_aside(Waiter waiter, ByteView decision, Duration samples_last
   // Stalls may follow each other for ever.
   const Duration longest = held_up_at_ == now_ ? Duration::max() : 2 * wait_;
   const Duration wait = std::min(longest, samples_last - time_to_claim);
-  if (!is_on() || wait <= 0ns || bytes_ + bytes_of(decision) > most_bytes) {
+  if (!is_on() || wait <= 0ns || bytes_ + bytes_of(decision) > room_for_an_outage) {
     return false;
   }
   bytes_ += bytes_of(decision);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "trigger/model/candidate.h"
 #include "trigger/model/trigger.h"
 #include "trigger/sequencer/intake/inbox.h"
 
