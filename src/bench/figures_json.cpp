@@ -37,6 +37,7 @@ Json traffic(const TrafficSpec& spec) {
           {"spill_period_s", seconds(spec.spills.period)},
           {"spill_duty", spec.spills.duty},
           {"full_detector_share", spec.full_detector_share},
+          {"late_share", spec.share_of_late()},
           {"max_late_s", seconds(spec.history())}};
 }
 

@@ -11,12 +11,13 @@ std::string setup(const Figures& figures) {
   return fmt::format(
       "Cluster    {}: {} links; {} readout nodes, {} builders, {} storage nodes; run {}\n"
       "Traffic    {} at {:.0f} Hz for {:g} s; seed {}; clients {}\n"
-      "           skew {:g}, median window {:g} us, full share {:g}, late by up to {:g} s, "
+      "           skew {:g}, median window {:g} us, full share {:g}, {:g}% late by up to {:g} s, "
       "on for {:g}% of each {:g} s\n",
       figures.profile, figures.detector.links(), figures.readouts, figures.builders, figures.storage,
       figures.run, name_of(spec.mix), spec.rate_hz, seconds(spec.length), spec.seed, figures.clients,
       spec.skew, seconds(spec.median_window()) * 1e6, spec.is_mixed() ? spec.full_detector_share : 0,
-      seconds(spec.history()), spec.spills.duty * 100, seconds(spec.spills.period));
+      spec.share_of_late() * 100, seconds(spec.history()), spec.spills.duty * 100,
+      seconds(spec.spills.period));
 }
 
 std::string series(const Figures& figures) {

@@ -11,6 +11,7 @@ constexpr double overload_calm_factor = 0.5;
 constexpr double overload_peak_factor = 5;
 /// The rise to the peak takes one such part of the length, so 1 s of 30.
 constexpr int overload_parts = 30;
+constexpr double mixed_late_share = 0.01;
 constexpr double flood_factor = 10;
 constexpr Duration flood_length = 5s;
 
@@ -54,8 +55,12 @@ Duration TrafficSpec::median_window() const {
   }
 }
 
+double TrafficSpec::share_of_late() const {
+  return late_share.value_or(is_mixed() ? mixed_late_share : 0);
+}
+
 Duration TrafficSpec::history() const {
-  return is_mixed() ? max_late : 0s;
+  return share_of_late() > 0 ? max_late.value_or(usual_max_late) : 0s;
 }
 
 double TrafficSpec::rate_at(Duration elapsed) const {
@@ -82,7 +87,7 @@ TrafficSpec TrafficSpec::modest() const {
           .length = length,
           .skew = skew,
           .full_detector_share = full_detector_share,
-          .max_late = history(),
+          .max_late = is_mixed() ? history() : 0s,
           .min_charge = min_charge};
 }
 

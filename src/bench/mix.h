@@ -44,6 +44,8 @@ struct Spills {
   double duty = 1;
 };
 
+inline constexpr Duration usual_max_late = 2s;
+
 struct TrafficSpec {
   Mix mix = Mix::mixed;
   uint64_t seed = 0;
@@ -55,8 +57,9 @@ struct TrafficSpec {
   std::optional<double> peak;  ///< Replaces the factor by which the mix's rate rises at its peak.
   double modest_hz = 0;        ///< The steady rate of `mixed` from one more client.
   double full_detector_share = 0.001;
-  Duration max_late = 2s;
-  int64_t min_charge = 0;  ///< No hit has less.
+  std::optional<double> late_share;  ///< Replaces the mix's share of late decisions.
+  std::optional<Duration> max_late;  ///< Replaces `usual_max_late`. Their delays are evenly spread up to it.
+  int64_t min_charge = 0;            ///< No hit has less.
   /// The modules of each of the cluster's groups. Without any, each module counts as one.
   std::vector<std::vector<ModuleId>> groups;
 
@@ -65,6 +68,7 @@ struct TrafficSpec {
   /// Whether it offers more than a cluster can take for a while.
   bool has_peak() const { return mix == Mix::overload || mix == Mix::flood; }
   Duration median_window() const;
+  double share_of_late() const;
   /// How long before the origin a late decision's window can end.
   Duration history() const;
   /// The rate of the Poisson arrivals, this long after the origin.

@@ -11,7 +11,6 @@ namespace pluck {
 namespace {
 
 constexpr double window_sigma = 0.5;
-constexpr double late_share = 0.01;
 constexpr double bystander_share = 0.1;
 constexpr Duration bystander_window = 50us;
 constexpr double mean_chain_length = 16;
@@ -111,7 +110,11 @@ std::optional<Arrival> Traffic::next_of_any_kind() {
     return extra_full_detector(send);
   }
   next_s_ = arrival_after(next_s_);
-  return of_mix(send);
+  Arrival next = of_mix(send);
+  if (!spec_.is_mixed() && spec_.share_of_late() > 0) {
+    next.decision.t -= draw_delay();  // These have no hits that would have to move too.
+  }
+  return next;
 }
 
 /// Thinning: candidates come at the peak rate, and each is kept in proportion to the rate at its time.
@@ -126,6 +129,10 @@ double Traffic::arrival_after(double previous_s) {
 
 Duration Traffic::draw_length(Duration median) {
   return std::max(1ns, from_seconds(dice_.log_normal(seconds(median), window_sigma)));
+}
+
+Duration Traffic::draw_delay() {
+  return dice_.chance(spec_.share_of_late()) ? dice_.up_to(spec_.history()) : 0s;
 }
 
 TimeRange Traffic::window_ending(DetectorTime end, Duration median) {
@@ -200,8 +207,7 @@ Arrival Traffic::of_mix(DetectorTime send) {
 }
 
 Arrival Traffic::mixed(DetectorTime send) {
-  const Duration late = dice_.chance(late_share) ? dice_.up_to(spec_.max_late) : 0s;
-  const TimeRange window = window_ending(send - late, spec_.median_window());
+  const TimeRange window = window_ending(send - draw_delay(), spec_.median_window());
   if (dice_.chance(spec_.full_detector_share)) {
     return arrival(send, TriggerKind::full_detector, window, AllModules{});
   }

@@ -50,6 +50,7 @@ class Traffic {
   std::optional<Arrival> next_of_any_kind();
   double arrival_after(double previous_s);
   Duration draw_length(Duration median);
+  Duration draw_delay();
   TimeRange window_ending(DetectorTime end, Duration median);
   Arrival arrival(DetectorTime send, TriggerKind kind, TimeRange window, Selector selector);
 

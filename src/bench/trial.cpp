@@ -23,9 +23,9 @@ DetectorTime choose_origin(const Config& config, const TrafficSpec& spec) {
          longest_window_in_medians * spec.median_window() + 500ms;
 }
 
-/// Late decisions stay well inside a short buffer, and every hit counts.
+/// By default late decisions stay well inside a short buffer, and every hit counts.
 TrafficSpec fit_to(const Config& config, TrafficSpec spec) {
-  spec.max_late = std::min(spec.max_late, config.buffer * 2 / 3);
+  spec.max_late = spec.max_late.value_or(std::min(usual_max_late, config.buffer * 2 / 3));
   spec.min_charge = config.selection.min_charge;
   for (const ReadoutGroup& group : ReadoutGroups(config)) {
     spec.groups.push_back(group.modules);
@@ -133,6 +133,9 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
                   .traffic = fit_to(config, options.traffic),
                   .clients = options.clients != 0 ? options.clients : clients_for(options.traffic),
                   .run = run};
+  if (figures.traffic.history() >= config.buffer) {
+    return bad_input("--max-late must be less than the cluster's buffer of {:g} s", seconds(config.buffer));
+  }
   if (figures.traffic.mix == Mix::spanning && figures.traffic.groups.size() < 2) {
     return bad_input("the mix spanning needs several groups of modules, and this cluster has one");
   }

@@ -143,6 +143,13 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
   group.add_option("--full-share", spec.full_detector_share, "The part of mixed that reads all modules")
       ->check(within(0, 1))
       ->capture_default_str();
+  group
+      .add_option("--late-share", spec.late_share,
+                  "The part that is sent late (default 0.01 of mixed, else 0)")
+      ->check(within(0, 1));
+  add_length(group, "--max-late", spec.max_late, 1s,
+             "Their delays are spread evenly up to this many seconds (default 2)")
+      ->check(within(0, 3600));
   group.add_option("--spill-duty", spec.spills.duty, "The part of each period that has all the triggers")
       ->check(within(0.01, 1))
       ->capture_default_str();
