@@ -60,8 +60,7 @@ void Claims::prepare_frames(const Keep& keep) {
   for (const ModuleRanges& claim : keep.claims) {
     const auto found = std::ranges::lower_bound(modules_, claim.module);
     if (found != modules_.end() && *found == claim.module) {
-      std::ranges::transform(claim.ranges, std::back_inserter(ranges[found - modules_.begin()]),
-                             whole_frames);
+      add_whole_frames(claim.ranges, ranges[found - modules_.begin()]);
     }
   }
   for (size_t place = 0; place < modules_.size(); ++place) {

@@ -38,9 +38,10 @@ class Claims {
   /// Those frames of `rings.links[index]`.
   const SampleSet& dump_frames(size_t index) const { return dump_frames_[index]; }
 
+  /// The earliest first. Between two Keeps more are only added at the end.
   template <class Visit>
-  void for_each_fetch_claim(Visit visit) const {
-    for (int64_t place = counters_->first_claim, end = counters_->end_claim; place < end; ++place) {
+  void for_each_fetch_claim(Visit visit, int64_t skipped = 0) const {
+    for (int64_t place = counters_->first_claim + skipped, end = counters_->end_claim; place < end; ++place) {
       visit(queued(place));
     }
   }

@@ -6,11 +6,21 @@ SampleSet union_of(std::vector<SampleRange> ranges) {
   if (!std::ranges::is_sorted(ranges)) {
     std::ranges::sort(ranges);
   }
-  SampleSet set;
+  size_t count = 0;
   for (const SampleRange range : ranges) {
-    set.add(range);
+    if (count > 0 && range.begin <= ranges[count - 1].end) {
+      ranges[count - 1].end = std::max(ranges[count - 1].end, range.end);
+    } else if (!range.empty()) {
+      ranges[count++] = range;
+    }
   }
-  return set;
+  ranges.resize(count);
+  return {std::move(ranges)};
+}
+
+void add_whole_frames(std::span<const SampleRange> ranges, std::vector<SampleRange>& frames) {
+  const auto added = frames.insert(frames.end(), ranges.begin(), ranges.end());
+  std::ranges::transform(added, frames.end(), added, whole_frames);
 }
 
 bool KeepAssembler::has_base(const Keep& keep, const Keep& in_force) const {
@@ -36,8 +46,8 @@ std::optional<Keep> KeepAssembler::add(Keep keep, const Keep& in_force) {
   for (const auto& [module, spans] : keep.changes->spans) {
     claims_[module] = claims_[module] - union_of(spans);
   }
-  for (const auto& [module, ranges] : keep.claims) {
-    const SampleSet more = union_of(ranges);
+  for (auto& [module, ranges] : keep.claims) {
+    const SampleSet more = union_of(std::move(ranges));
     std::vector<SampleRange>& known = claims_[module].ranges;
     const auto added = known.insert(known.end(), more.ranges.begin(), more.ranges.end());
     std::ranges::inplace_merge(known, added);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "format/readout_messages.h"
@@ -8,6 +9,7 @@
 namespace pluck {
 
 SampleSet union_of(std::vector<SampleRange> ranges);
+void add_whole_frames(std::span<const SampleRange> ranges, std::vector<SampleRange>& frames);
 
 /// Puts the leader's claims together from Keeps that have only changes. The claims in force stay as they are
 /// until the last part has come, so they are always all that the leader needed at one moment: no less (R3),

@@ -1,5 +1,8 @@
 #include "readout/late_claims.h"
 
+#include <limits>
+
+#include "readout/keep_assembler.h"
 #include "ring/frame.h"
 
 namespace pluck {
@@ -8,8 +11,13 @@ namespace {
 std::map<ModuleId, SampleSet> frames_before(SampleIndex end, const Keep& keep) {
   std::map<ModuleId, SampleSet> frames;
   for (const ModuleRanges& claim : keep.claims) {
-    for (auto range = claim.ranges.begin(); range != claim.ranges.end() && range->begin < end; ++range) {
-      frames[claim.module].add(whole_frames({range->begin, std::min(range->end, end)}));
+    const auto first_young =
+        std::ranges::find_if(claim.ranges, [=](SampleRange range) { return range.begin >= end; });
+    if (first_young != claim.ranges.begin()) {
+      std::vector<SampleRange> old = std::move(frames[claim.module].ranges);
+      add_whole_frames({claim.ranges.begin(), first_young}, old);
+      SampleSet& set = frames[claim.module] = union_of(std::move(old));
+      set.remove({whole_frames({SampleIndex{0}, end}).end, SampleIndex{std::numeric_limits<int64_t>::max()}});
     }
   }
   return frames;
@@ -32,8 +40,9 @@ SampleIndex LateClaims::note(const Keep& before, const Keep& keep, SampleIndex f
 
   for (Arrival& arrival : arrivals_) {
     for (auto& [module, frames] : arrival.frames) {
-      frames = frames & old[module];
-      old[module] = old[module] - frames;
+      SampleSet& unmatched = old[module];
+      frames = frames & unmatched;
+      unmatched = unmatched - frames;
     }
     std::erase_if(arrival.frames, has_no_frames);
     if (keep.epoch != before.epoch) {

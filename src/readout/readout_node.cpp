@@ -180,8 +180,12 @@ class ReadoutNode final : public Machine {
   /// False if the claims have no room.
   bool take(Keep keep) {
     const std::optional<DetectorTime> next_windows = keep.next_windows;
+    const bool is_of_same_leader = keep.epoch == claims_.keep().epoch;
     std::optional<Keep> whole = assembler_.add(std::move(keep), claims_.keep());
     if (!whole) {
+      if (is_of_same_leader) {
+        rescuer_.note_part(world_.now());
+      }
       return true;
     }
     const std::optional<Keep> before = claims_.replace(std::move(*whole));

@@ -61,6 +61,7 @@ Rescuer::Rescuer(const Config& config, const Claims& claims, ServedLinks& links)
 void Rescuer::review(const Keep& before, Instant now, DetectorTime clock) {
   const SampleIndex first_young = config_.detector.sample_from(clock + grace - early_age());
   const SampleIndex first_on_time = late_.note(before, claims_.keep(), first_young, now + grace);
+  is_gathered_ = false;
   next_due_.reset();
   if (const std::optional<SampleIndex> oldest = claims_.oldest()) {
     expect(*oldest, config_.buffer);
@@ -75,6 +76,7 @@ void Rescuer::review(const Keep& before, Instant now, DetectorTime clock) {
 }
 
 void Rescuer::note_lead(Duration lead) {
+  is_gathered_ = is_gathered_ && lead_ == 0ns;
   lead_ = 0ns < lead && lead <= config_.buffer ? lead : 0ns;
   must_plan_ = must_plan_ || lead_ > 0ns;
 }
@@ -93,6 +95,12 @@ SampleRange Rescuer::beyond_ring(DetectorTime clock, int64_t claimed) const {
 void Rescuer::await_claims(std::optional<DetectorTime> windows, Instant heard_at) {
   next_windows_ = std::clamp(windows.value_or(DetectorTime{}), DetectorTime{} + config_.hold, end_of_time);
   keep_overdue_at_ = windows ? heard_at + overdue_keep : never;
+}
+
+void Rescuer::note_part(Instant now) {
+  if (now < keep_overdue_at_) {
+    keep_overdue_at_ = std::max(keep_overdue_at_, now + overdue_keep);
+  }
 }
 
 /// As many frames as `claimed` samples leave room for, since a ring's writer cannot make any.
@@ -172,21 +180,55 @@ bool Rescuer::is_overflowing() const {
   return std::ranges::any_of(work_, &LinkWork::overflowing);
 }
 
-void Rescuer::gather_claims(Instant now, DetectorTime clock) {
-  std::vector<std::vector<SampleRange>> kept(modules_.size());
+std::optional<size_t> Rescuer::place_of(ModuleId module) const {
+  const auto found = std::ranges::lower_bound(modules_, module, {}, &ServedModule::id);
+  return found != modules_.end() && found->id == module ? std::optional(found - modules_.begin())
+                                                        : std::nullopt;
+}
+
+/// Those that have not been seen, by module. One that the rings will have for a while yet is left out, unless
+/// the room that it takes counts, or the clock says nothing of its age.
+std::vector<std::vector<SampleRange>> Rescuer::take_fetch_claims(Instant now, DetectorTime clock) {
+  const bool takes_all = lead_ > 0ns || keep_overdue_at_ <= now || !left_behind_.empty();
+  const SampleIndex horizon =
+      takes_all ? all_frames.end : config_.detector.sample_from(clock - config_.buffer + config_.buffer / 8);
   std::vector<std::vector<SampleRange>> fetched(modules_.size());
-  const auto collect = [&](auto& lists, ModuleId module, SampleRange range) {
-    const auto found = std::ranges::lower_bound(modules_, module, {}, &ServedModule::id);
-    if (found != modules_.end() && found->id == module) {
-      lists[found - modules_.begin()].push_back(whole_frames(range));
-    }
-  };
-  for (const ModuleRanges& claim : claims_.keep().claims) {
-    for (const SampleRange range : claim.ranges) {
-      collect(kept, claim.module, range);
+  claims_.for_each_fetch_claim(
+      [&](const FetchClaim& claim) {
+        if (const SampleRange frames = whole_frames(claim.range); frames.begin >= horizon) {
+          first_left_out_ = std::min(frames.begin, first_left_out_.value_or(frames.begin));
+        } else if (const std::optional<size_t> place = place_of(claim.module)) {
+          fetched[*place].push_back(frames);
+        }
+      },
+      std::exchange(fetch_claims_seen_, claims_.fetch_claims()));
+  return fetched;
+}
+
+void Rescuer::add_fetch_claims(Instant now, DetectorTime clock) {
+  for (size_t module = 0; const std::vector<SampleRange>& fetched : take_fetch_claims(now, clock)) {
+    Wanted& wanted = wanted_[module++];
+    wanted.dropped = {};
+    wanted.same_before = all_frames.end;
+    for (const SampleRange frames : fetched) {
+      wanted.all.add(frames);
+      wanted.at_buffer.add(frames);
+      wanted.same_before = std::min(wanted.same_before, frames.begin);
     }
   }
-  claims_.for_each_fetch_claim([&](const FetchClaim& claim) { collect(fetched, claim.module, claim.range); });
+}
+
+void Rescuer::gather_claims(Instant now, DetectorTime clock) {
+  std::vector<std::vector<SampleRange>> kept(modules_.size());
+  for (const ModuleRanges& claim : claims_.keep().claims) {
+    if (const std::optional<size_t> place = place_of(claim.module)) {
+      add_whole_frames(claim.ranges, kept[*place]);
+    }
+  }
+  is_gathered_ = true;
+  fetch_claims_seen_ = 0;
+  first_left_out_.reset();
+  std::vector<std::vector<SampleRange>> fetched = take_fetch_claims(now, clock);
 
   const std::vector<Wanted> before = std::exchange(wanted_, {});
   for (size_t module = 0; module < modules_.size(); ++module) {
@@ -207,8 +249,15 @@ void Rescuer::gather_claims(Instant now, DetectorTime clock) {
 }
 
 void Rescuer::plan(Instant now, DetectorTime clock) {
-  gather_claims(now, clock);
+  // The frames beyond the ring move with the clock.
+  const bool is_outdated =
+      must_plan_ || !is_gathered_ || lead_ > 0ns ||
+      (first_left_out_ && config_.detector.time_of(*first_left_out_) + config_.buffer < clock);
+  is_outdated ? gather_claims(now, clock) : add_fetch_claims(now, clock);
   next_due_.reset();
+  if (first_left_out_) {
+    expect(*first_left_out_, config_.buffer);
+  }
   has_settled_ = false;
   is_cut_short_ = false;
   busy_.clear();
@@ -226,6 +275,8 @@ void Rescuer::plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock) 
   const Wanted& wanted = wanted_[work.module];
   const Ring& ring = work.link->ring;
   HoldArea& hold = work.link->hold;
+  work.early_from = std::min(work.early_from, wanted.same_before);
+  work.at_buffer_from = std::min(work.at_buffer_from, wanted.same_before);
   if (hold.take_additions()) {
     hold.release(SampleSet{{all_frames}} - wanted.all - dumped);
   }
@@ -235,15 +286,16 @@ void Rescuer::plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock) 
   drop(work, hold.charge_to_dumps(only_dumped));
   work.overflowing = false;
 
-  SampleSet due = take_due(wanted.early - work.settled, early_age(), ring, clock);
-  due.add(take_due(wanted.at_buffer - work.settled, config_.buffer, ring, clock));
+  SampleSet due = take_due(wanted.early, work.early_from, early_age(), work, clock);
+  due.add(take_due(wanted.at_buffer, work.at_buffer_from, config_.buffer, work, clock));
   if (!left_behind_.empty()) {
     due.add((wanted.kept & SampleSet{{left_behind_}}) - work.settled);
   }
   work.kept_due = due_part(due & wanted.kept, ring);
   work.rest_due = due_part(due - wanted.kept, ring);
+  SampleIndex first;
   work.dump_due =
-      due_part(take_due(only_dumped - work.settled, config_.ring_length() - last_moment, ring, clock), ring);
+      due_part(take_due(only_dumped, first, config_.ring_length() - last_moment, work, clock), ring);
 }
 
 void Rescuer::drop(LinkWork& work, const SampleSet& frames) {
@@ -253,15 +305,27 @@ void Rescuer::drop(LinkWork& work, const SampleSet& frames) {
   }
 }
 
-/// The frames that have this age, of those that the link has reached. A later plan looks at all of them
-/// again.
-SampleSet Rescuer::take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock) {
-  if (!frames.empty()) {
-    expect(frames.ranges.front().begin, due_age);
+/// The unsettled frames that have this age, of those that the link has reached. It looks at none before
+/// `from`, and moves that to the first of them, so that a later plan looks at all of them again.
+SampleSet Rescuer::take_due(const SampleSet& frames, SampleIndex& from, Duration due_age,
+                            const LinkWork& work, DetectorTime clock) {
+  const SampleIndex reached =
+      std::min(config_.detector.sample_from(clock - due_age), work.link->ring.written());
+  const SampleIndex end = std::max(from, whole_frames({SampleIndex{0}, reached}).end);
+  SampleSet due;
+  auto range = std::ranges::upper_bound(frames.ranges, from, {}, &SampleRange::end);
+  for (; range != frames.ranges.end() && range->begin < end; ++range) {
+    due.add(*range & SampleRange{from, end});
+    if (range->end > end) {
+      break;
+    }
   }
-  const SampleIndex end = std::min(config_.detector.sample_from(clock - due_age), ring.written());
-  frames.remove({whole_frames({SampleIndex{0}, end}).end, all_frames.end});
-  return frames;
+  due = due - work.settled;
+  from = due.empty() ? end : due.ranges.front().begin;
+  if (!due.empty() || range != frames.ranges.end()) {
+    expect(due.empty() ? std::max(end, range->begin) : from, due_age);
+  }
+  return due;
 }
 
 void Rescuer::take_turn(LinkWork& work) {
@@ -284,6 +348,7 @@ void Rescuer::take_turn(LinkWork& work) {
       hold.release(SampleSet{{all_frames}} - kept - (work.dumped - wanted_[work.module].all),
                    std::min(turn_frames_, work.kept_due.back().size() / frame_samples));
       work.settled = work.settled & kept;
+      work.at_buffer_from = {};
       work.overflowing = hold.is_full();
       if (work.overflowing) {
         work.kept_due.clear();

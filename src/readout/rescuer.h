@@ -10,6 +10,9 @@
 // short stall and passes over some slots. If that clock goes back, the frames that it has left behind are due
 // at once. Nearly all claims end before they are due, and cost no plan.
 //
+// The claims are gathered once for each change. The plans in between look only at what has come due since the
+// last, so they cost no more for a larger backlog.
+//
 // A host that is ahead takes each sample early, and would overwrite it early. So its buffer is lengthened by
 // its lead, in whatever room the claims leave in the hold areas.
 //
@@ -36,6 +39,8 @@ class Rescuer {
   void note_lead(Duration lead);
   /// Call it after review(), with Keep::next_windows.
   void await_claims(std::optional<DetectorTime> windows, Instant heard_at);
+  /// The leader whose claims are in force has sent a part of the next, so it has not fallen silent.
+  void note_part(Instant now);
   /// A fetch's claim has been added that begins here.
   void notice(SampleIndex begin) { expect(begin, config_.buffer); }
   /// The triggers up to this one lose nothing if the process now goes away for half the buffer.
@@ -57,17 +62,20 @@ class Rescuer {
     std::vector<SampleRange> kept_due;  ///< Frames still to copy for the Keep, the oldest last.
     std::vector<SampleRange> rest_due;  ///< The same for fetches' claims.
     std::vector<SampleRange> dump_due;  ///< And for what only dumps claim.
+    SampleIndex early_from;             ///< All of Wanted::early before this is settled.
+    SampleIndex at_buffer_from;         ///< The same for Wanted::at_buffer.
     bool overflowing = false;
 
     bool is_due() const { return !kept_due.empty() || !rest_due.empty() || !dump_due.empty(); }
   };
-  /// Of a module, without the dumps' claims.
+  /// Of a module, without the dumps' claims, and without fetches' claims that are far from due.
   struct Wanted {
     SampleSet kept;
     SampleSet all;
-    SampleSet early;      ///< What is kept and not in grace.
-    SampleSet at_buffer;  ///< The rest of `all`.
-    SampleSet dropped;    ///< Since the plan before.
+    SampleSet early;          ///< What is kept and not in grace.
+    SampleSet at_buffer;      ///< At least the rest of `all`.
+    SampleSet dropped;        ///< Since the plan before.
+    SampleIndex same_before;  ///< No earlier frame has been added since then.
   };
 
   Duration early_age() const { return config_.buffer / 2; }
@@ -75,11 +83,15 @@ class Rescuer {
   void watch_clock(DetectorTime clock);
   SampleRange beyond_ring(DetectorTime clock, int64_t claimed) const;
   SampleRange around_next_windows(int64_t claimed) const;
+  std::optional<size_t> place_of(ModuleId module) const;
+  std::vector<std::vector<SampleRange>> take_fetch_claims(Instant now, DetectorTime clock);
   void gather_claims(Instant now, DetectorTime clock);
+  void add_fetch_claims(Instant now, DetectorTime clock);
   void plan(Instant now, DetectorTime clock);
   void plan(LinkWork& work, const SampleSet& dumped, DetectorTime clock);
   static void drop(LinkWork& work, const SampleSet& frames);
-  SampleSet take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock);
+  SampleSet take_due(const SampleSet& frames, SampleIndex& from, Duration due_age, const LinkWork& work,
+                     DetectorTime clock);
   void rescue_all_before(SampleIndex end);
   void take_turn(LinkWork& work);
   bool rescue_next(LinkWork& work, std::vector<SampleRange>& due);
@@ -90,6 +102,9 @@ class Rescuer {
   int64_t turn_frames_;
   std::vector<LinkWork> work_;
   std::vector<Wanted> wanted_;
+  bool is_gathered_ = false;  ///< Whether `wanted_` is of the Keep in force.
+  int64_t fetch_claims_seen_ = 0;
+  std::optional<SampleIndex> first_left_out_;  ///< Of those.
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
 
   LateClaims late_;

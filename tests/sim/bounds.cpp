@@ -8,6 +8,10 @@ constexpr size_t max_queued_bytes = 48U << 20;
 constexpr uint64_t max_events_per_second = 400'000;
 /// For clusters of hundreds of nodes, whose busiest second is the one in which they connect.
 constexpr uint64_t max_events_per_node_and_second = 2'500;
+/// A step takes no time here, so the work for claims is counted. A range costs a tenth of this, so a node
+/// that falls behind at this price spends more than a tenth of its time on them.
+constexpr Duration time_per_claimed_range = 2us;
+constexpr Duration longest_work_for_claims = 1s;
 
 }  // namespace
 
@@ -18,6 +22,7 @@ void BoundsChecker::on_transmit(NodeId from, NodeId to, const Message& message) 
 }
 
 void BoundsChecker::listen(Listener& listener, Keep keep) {
+  charge(listener, keep);
   if (!listener.assembler.has_base(keep, listener.in_force)) {
     return;  // Its base went by another route.
   }
@@ -25,6 +30,16 @@ void BoundsChecker::listen(Listener& listener, Keep keep) {
     listener.in_force = std::move(*whole);
     check(listener.in_force);
   }
+}
+
+void BoundsChecker::charge(Listener& listener, const Keep& keep) {
+  const Duration now = loop_.elapsed();
+  listener.busy_until = std::max(listener.busy_until, now);
+  for (const ModuleRanges& claim : keep.claims) {
+    listener.busy_until += time_per_claimed_range * std::ssize(claim.ranges);
+  }
+  findings_.require(listener.busy_until - now <= longest_work_for_claims, "bounded",
+                    "a readout node is sent claims faster than it can afford");
 }
 
 void BoundsChecker::check(const Keep& keep) {

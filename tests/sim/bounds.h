@@ -22,9 +22,11 @@ class BoundsChecker {
   struct Listener {
     KeepAssembler assembler;
     Keep in_force;
+    Duration busy_until{};  ///< If its Keeps took time.
   };
 
   void listen(Listener& listener, Keep keep);
+  void charge(Listener& listener, const Keep& keep);
   void check(const Keep& keep);
 
   SimLoop& loop_;

@@ -9,8 +9,6 @@ namespace {
 /// Changes are noted this coarsely, so that neighbouring windows make one entry.
 constexpr int64_t change_samples = 64 * frame_samples;
 constexpr Limit most_changes{"changed ranges of a module", 64, 4};
-/// Such a window loosens a bound too little for its overlaps to be worth finding.
-constexpr int64_t most_short_samples = 16 * frame_samples;
 
 SampleRange hull_of(SampleRange a, SampleRange b) {
   return {std::min(a.begin, b.begin), std::max(a.end, b.end)};

@@ -22,6 +22,9 @@ namespace pluck {
 /// needed.
 class Demand {
  public:
+  /// Such a window loosens a bound too little for its overlaps to be worth finding.
+  static constexpr int64_t most_short_samples = 16 * frame_samples;
+
   explicit Demand(size_t modules) : modules_(modules) {}
 
   /// Returns at least the number of samples by which the total size has grown. Only a window that comes with

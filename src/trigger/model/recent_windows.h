@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -17,6 +18,8 @@ class RecentWindows {
   RecentWindows() = default;
   RecentWindows(RecentWindows&&) noexcept = default;
   RecentWindows& operator=(RecentWindows&&) noexcept = default;
+
+  std::optional<TriggerId> first() const { return slots_.empty() ? std::nullopt : std::optional(first_); }
 
   /// The numbers must ascend, and those in between take room too.
   bool can_add(TriggerId id) const { return slots_.empty() || (id >= end() && id < end() + longest_skip); }
@@ -55,6 +58,17 @@ class RecentWindows {
       place += slot.modules;
     }
     trim();
+  }
+
+  /// The same for those up to this number.
+  template <class Visit>
+  void remove_through(TriggerId last, Visit visit) {
+    while (!slots_.empty() && first_ <= last) {
+      for (size_t each = 0; each < slots_.front().modules; ++each) {
+        visit(modules_[each], slots_.front().range);
+      }
+      remove(first_);
+    }
   }
 
  private:

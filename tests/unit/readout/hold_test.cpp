@@ -86,6 +86,44 @@ TEST_F(HoldTest, AClaimThatStandsIsCopiedAtHalfTheBuffer) {
   EXPECT_EQ(metric("frames_held_total"), 4);
 }
 
+TEST_F(HoldTest, FetchesClaimsAreCopiedInTimeBesideAKeepThatStands) {
+  run_until(900);
+  keep({at(128, 192), at(640, 704)});
+  for (const int64_t begin : {832, 0, 384}) {
+    EXPECT_EQ(fetch(on_link(0, begin, begin + 64), Epoch{1}, TriggerId{1}), complete);
+    run_until(time + 30);
+  }
+  run_until(5000);
+  for (const int64_t begin : {0, 128, 384, 640, 832}) {
+    EXPECT_EQ(fetch(on_link(0, begin, begin + 64)), complete) << begin;
+  }
+}
+
+TEST_F(HoldTest, ALeaderThatSendsOnlyEmptyPartsHasNotFallenSilent) {
+  run_until(200);
+  Keep whole = next_keep({});
+  whole.next_windows = config.detector.time_of(t0 + 200);
+  ask<Kept>(whole);
+  const auto send_part = [&](uint64_t epoch) {
+    Keep part = next_keep({}, 0, epoch);
+    part.changes = {.is_last = false};
+    ask<Kept>(part);
+    run_until(time + 100);
+  };
+  while (time < 2000) {
+    send_part(1);
+  }
+  EXPECT_EQ(metric("frames_held_total"), 0);
+
+  whole.serial = next_keep({}).serial;
+  whole.next_windows = config.detector.time_of(t0 + 2048);
+  ask<Kept>(whole);
+  while (time < 5000) {
+    send_part(2);
+  }
+  EXPECT_EQ(fetch(on_link(0, 2048, 2112)), complete);
+}
+
 TEST_F(HoldTest, ClaimedFramesAreCopiedWhenTheClockAndTheLinksGoBack) {
   run_until(200);
   keep({at(64, 192)});

@@ -60,8 +60,8 @@ class ClaimBookTest : public testing::Test {
   }
 
   /// Returns the number of ranges in the Keep.
-  size_t exchange() {
-    book_.review();
+  size_t exchange(Duration after = 1s) {
+    book_.review(now_ += after);
     const Keep keep = book_.next_keep(0);
     book_.on_kept(0, deliver(keep).value());
     size_t ranges = 0;
@@ -71,7 +71,23 @@ class ClaimBookTest : public testing::Test {
     return ranges;
   }
 
+  static SampleRange frames(int64_t from, int64_t to) {
+    return {SampleIndex{from * frame_samples}, SampleIndex{to * frame_samples}};
+  }
+
+  /// The present is frame 1,000,000, and the buffer begins at 843,750.
+  void begin_heavy_load() {
+    for (int64_t number = 0; number < 2048; ++number) {
+      claim(999'000, 1, 1);
+    }
+    exchange();
+    book_.set_endangered(SampleIndex{845'000 * frame_samples});
+    book_.set_recent(frames(995'000, 1'002'000));
+  }
+
+  Instant now_;
   Config config_{.detector = {modules, 1, 1, 1us},
+                 .buffer = 10s,
                  .hold = 1s,
                  .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
   std::vector<uint32_t> readouts_{0};
@@ -106,9 +122,6 @@ TEST_F(ClaimBookTest, ABacklogGoesInPartsAndIsNotSentAgain) {
 }
 
 TEST_F(ClaimBookTest, ManyRecentWindowsAreClaimedAsOneRangeUntilTheyGrowOld) {
-  const auto frames = [](int64_t from, int64_t to) {
-    return SampleRange{SampleIndex{from * frame_samples}, SampleIndex{to * frame_samples}};
-  };
   for (int64_t number = 0; number < 2048; ++number) {
     claim(0, 1, 1);
   }
@@ -127,6 +140,89 @@ TEST_F(ClaimBookTest, ManyRecentWindowsAreClaimedAsOneRangeUntilTheyGrowOld) {
   EXPECT_TRUE(in_force() == needed());
 }
 
+TEST_F(ClaimBookTest, ALateWindowIsClaimedOnlyIfItStaysUnsavedAndNoKeepSpeaksForItBefore) {
+  begin_heavy_load();
+  const TriggerId before = last_;
+  const int64_t size = book_.size();
+  for (int64_t frame = 900'000; frame < 900'200; frame += 2) {
+    claim(frame, 1, 0);
+  }
+  EXPECT_EQ(book_.size(), size + 100 * frame_samples);
+  EXPECT_EQ(exchange(5ms), 0);
+  EXPECT_EQ(in_force_.through, before);
+
+  while (unsaved_.size() > 2049) {
+    release(2048 + (unsaved_[2048].id == before + 50 ? 1 : 0));
+  }
+  EXPECT_EQ(exchange(100ms), 0);
+  EXPECT_EQ(in_force_.through, before + 49);
+  EXPECT_EQ(exchange(150ms), 1);
+  EXPECT_EQ(in_force_.through, last_);
+  EXPECT_EQ(in_force(), needed());
+  EXPECT_EQ(book_.size(), size + frame_samples);
+}
+
+TEST_F(ClaimBookTest, VeryManyLateWindowsArePutOffForLonger) {
+  begin_heavy_load();
+  for (int64_t frame = 900'000; frame < 910'000; frame += 2) {
+    claim(frame, 1, 0);
+  }
+  exchange(5ms);
+  EXPECT_EQ(exchange(700ms), 0);
+  EXPECT_EQ(exchange(50ms), 5000);
+  EXPECT_EQ(in_force_.through, last_);
+}
+
+TEST_F(ClaimBookTest, NoWindowIsPutOffThatItsRingsMayLoseSoon) {
+  begin_heavy_load();
+  claim(860'000, 1, 0);
+  EXPECT_EQ(exchange(5ms), 1);
+  book_.note_own_time(0, true);
+  book_.set_recent(frames(995'000, 1'002'000));
+  claim(900'000, 1, 0);
+  exchange(5ms);
+  EXPECT_EQ(in_force(), needed());
+}
+
+TEST_F(ClaimBookTest, ScatteredChangesCostNoMoreForALargerBacklogAndStillComeIntoForce) {
+  std::mt19937 random(1);
+  const auto claim_any = [&] {
+    claim(2 * static_cast<int64_t>(500'000 + random() % 1'000'000), 1, random() % modules);
+  };
+  while (unsaved_.size() < 250'000) {
+    claim_any();
+  }
+  size_t ranges = 0;
+  std::deque<TriggerId> numbered;
+  for (int round = 0; round < 100; ++round) {
+    for (int change = 0; change < 1000; ++change) {
+      release(random() % unsaved_.size());
+      claim_any();
+    }
+    numbered.push_back(last_);
+    ranges += exchange(50ms);
+    if (numbered.size() > 21) {
+      ASSERT_GE(in_force_.through, numbered.front()) << "in round " << round;
+      numbered.pop_front();
+    }
+  }
+  EXPECT_LT(ranges, 2'000'000);
+}
+
+TEST_F(ClaimBookTest, AWindowThatTheRestWouldEndangerShortensIt) {
+  for (int64_t number = 0; number < 100'000; ++number) {
+    claim(900'000 + number, 1, number % modules);
+  }
+  book_.set_endangered(SampleIndex{845'000 * frame_samples});
+  exchange();
+  claim(890'000, 1, 0);
+  EXPECT_EQ(exchange(250ms), 0);
+  claim(847'000, 1, 0);
+  EXPECT_TRUE(book_.is_urgent(0));
+  exchange(5ms);
+  EXPECT_EQ(in_force_.through, last_);
+}
+
 TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
   const Config config{
       .detector = {3, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 3}, {Role::readout, 3}})};
@@ -143,7 +239,7 @@ TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
     claim(0, number % 3);
   }
   book.note_own_time(0, true);
-  book.review();
+  book.review({});
   book.narrow(claim(0, 1),
               std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{1}, LinkId{2}}}}));
   book.set_recent({SampleIndex{1000 * frame_samples}, SampleIndex{2000 * frame_samples}});
@@ -205,7 +301,9 @@ TEST_F(ClaimBookTest, TheClaimsInForceAreAlwaysWhatWasNeededWhenTheirKeepWasWrit
         claim(random() % 100'000, 1 + (random() % 500 == 0 ? random() % 5000 : 0), random() % modules);
       }
     }
-    // With no review, a Keep has room for few ranges.
+    // A silent node's Keep has room for few ranges. A rest lasts some turns.
+    book_.pass_over(0, turn / 100 % 4 > 0);
+    book_.review(now_ += 2ms);
     needed_at[keeps.emplace_back(book_.next_keep(0)).serial] = needed();
     if (const auto kept = deliver(random() % 4 > 0 ? keeps.back() : keeps[random() % keeps.size()])) {
       answers.push_back(*kept);

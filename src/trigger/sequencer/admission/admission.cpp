@@ -80,6 +80,9 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
     return busy("backlog of large triggers is full");
   }
+  if (!scattered_.has_room(candidate.window, candidate.is_modest || has_own_room(share), now)) {
+    return busy("backlog of late triggers is full");
+  }
   if (!disks_.admit(bytes)) {
     return busy("storage has no room for this record");
   }
@@ -216,12 +219,14 @@ void Admission::add(const Trigger& trigger) {
     huge_.insert(trigger.id);
     review_waiver();
   }
+  scattered_.add(trigger.id, trigger.window, trigger.modules.size());
 }
 
 void Admission::remove(const Trigger& trigger) {
   count(trigger, -1);
   disks_.remove(trigger);
   huge_.erase(trigger.id);
+  scattered_.remove(trigger.id, trigger.window);
 }
 
 void Admission::review_waiver() {
@@ -254,6 +259,7 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
+  scattered_.review(context_.world.now());
   review_stall();
   review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
@@ -306,7 +312,8 @@ std::vector<Inhibit> Admission::inhibits() const {
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
     if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
-    } else if (disks_.refuses_large() || (!any_takes_large && !has_own_room(share))) {
+    } else if (disks_.refuses_large() || scattered_.is_refusing() ||
+               (!any_takes_large && !has_own_room(share))) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {

@@ -12,6 +12,7 @@
 #include "trigger/sequencer/admission/backlog_gauge.h"
 #include "trigger/sequencer/admission/disk_room.h"
 #include "trigger/sequencer/admission/needs.h"
+#include "trigger/sequencer/admission/scattered_backlog.h"
 #include "trigger/sequencer/intake/sessions.h"
 #include "trigger/sequencer/shards/shards.h"
 
@@ -157,6 +158,7 @@ class Admission {
   Duration most_wait_{};
   std::set<TriggerId> huge_;
   std::vector<Group> groups_;
+  ScatteredBacklog scattered_;
   bool all_are_full_ = false;  ///< Whether the normal class is full in every group.
   bool any_class_is_full_ = false;
   bool any_takes_modest_ = true;

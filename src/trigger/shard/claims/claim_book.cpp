@@ -1,12 +1,23 @@
 #include "trigger/shard/claims/claim_book.h"
 
+#include "core/limit.h"
+
 namespace pluck {
 namespace {
 
 /// The Keeps between two reviews share this many ranges, which is a few milliseconds of work. Each may have a
 /// few in any case.
-constexpr size_t ranges_per_review = 1U << 17;
-constexpr size_t least_ranges = 256;
+constexpr int64_t ranges_per_review = 1 << 17;
+constexpr int64_t least_ranges = 256;
+/// Each is some twenty times what a range in a Keep costs there.
+constexpr Duration nodes_rest_per_range = 4us;
+constexpr Duration shards_rest_per_range = 400ns;
+constexpr Duration longest_rest = 1s;
+/// A rest is so many times shorter if a window is about to leave the rings.
+constexpr int haste = 2;
+constexpr Limit least_windows_to_put_off{"windows before late claims are put off", 2048, 1};
+/// A claim is put off only with this much of the buffer left, which is time for its delay and a takeover.
+constexpr Duration time_to_spare = 1500ms;
 /// With fewer, exact claims cost little, and spare the nodes the copying of a cover if no leader follows.
 constexpr int64_t least_covered_windows = 2048;
 constexpr size_t most_unanswered = 8;
@@ -19,12 +30,18 @@ void widen(SampleSet& spans, const SampleSet& more) {
   }
 }
 
+bool is_endless(const SampleSet& spans) {
+  return !spans.empty() && spans.ranges.back().end == all_time.end;
+}
+
 }  // namespace
 
 ClaimBook::ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch epoch)
     : config_(config),
       epoch_(epoch),
       hold_samples_(config.detector.frames_in(config.hold) * frame_samples),
+      longest_rest_(std::min(longest_rest, config.buffer / 8)),
+      longest_rest_samples_(longest_rest_ / config.detector.sample_period),
       readouts_(config.nodes_of(Role::readout).size()),
       own_(own),
       readouts_of_(config.detector.modules),
@@ -49,6 +66,7 @@ void ClaimBook::start_afresh(Readout& readout) {
   readout.base = 0;
   readout.behind.assign(readout.modules.size(), {{all_time}});
   readout.unanswered.clear();
+  readout.rest = {};
   readout.is_urgent = true;
 }
 
@@ -56,14 +74,24 @@ int64_t ClaimBook::claim(const TriggerPart& trigger) {
   claimed_ = trigger.id;
   const SampleRange frames = whole_frames(trigger.samples);
   windows_ += std::ssize(trigger.modules);
-  if (frames.begin < endangered_) {
-    for (const ModuleId module : trigger.modules) {
-      for (const uint32_t readout : readouts_of_[module.value]) {
-        readouts_[readout].is_urgent = true;
-      }
+  if (put_off_.add(trigger.id, frames, trigger.modules)) {
+    return frames.size() * std::ssize(trigger.modules);
+  }
+  note_endangered(frames.begin, trigger.modules);
+  return demand_.add(frames, trigger.modules, trigger.id);
+}
+
+void ClaimBook::note_endangered(SampleIndex first, std::span<const ModuleId> modules) {
+  if (first >= endangered_ + longest_rest_samples_) {
+    return;
+  }
+  const Duration spare = config_.detector.sample_period * (first - endangered_);
+  for (const ModuleId module : modules) {
+    for (const uint32_t index : readouts_of_[module.value]) {
+      Readout& readout = readouts_[index];
+      readout.is_urgent = readout.is_urgent || spare < readout.rest;
     }
   }
-  return demand_.add(frames, trigger.modules, trigger.id);
 }
 
 void ClaimBook::release(const TriggerPart& trigger) {
@@ -71,7 +99,9 @@ void ClaimBook::release(const TriggerPart& trigger) {
   const SampleRange frames = whole_frames(trigger.samples);
   const auto found = narrowed_.empty() ? narrowed_.end() : narrowed_.find(trigger.id);
   if (found == narrowed_.end()) {
-    demand_.remove(frames, trigger.modules, trigger.id);
+    if (!put_off_.remove(trigger.id, frames, trigger.modules.size())) {
+      demand_.remove(frames, trigger.modules, trigger.id);
+    }
     return;
   }
   narrowed_demand_.remove(frames, modules_with(*found->second, trigger.modules, config_.detector));
@@ -123,7 +153,7 @@ void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
 int64_t ClaimBook::size() {
   const int64_t bound = demand_.most_total_size();
   least_size_ = bound > 2 * least_size_ ? demand_.total_size() : std::min(least_size_, bound);
-  return demand_.most_total_size() + narrowed_demand_.most_total_size();
+  return demand_.most_total_size() + put_off_.samples() + narrowed_demand_.most_total_size();
 }
 
 std::vector<ModuleId> ClaimBook::overfull_modules(
@@ -146,9 +176,8 @@ bool ClaimBook::is_overfull(const Readout& readout) const {
       continue;
     }
     if (size <= hold_samples_) {
-      for (const SampleRange range : demand_.ranges(module, all_time, SIZE_MAX)) {
-        size += narrowed_demand_.growth(module, range);
-      }
+      size += length_of(SampleSet{demand_.ranges(module, all_time, SIZE_MAX)} -
+                        SampleSet{narrowed_demand_.ranges(module, all_time, SIZE_MAX)});
     }
     if (size > hold_samples_) {
       return true;
@@ -193,11 +222,11 @@ ClaimBook::Listing ClaimBook::list_claims(const Demand& demand, ModuleId module,
   return listing;
 }
 
-/// Adds a module's claims where the node is behind, as far as there is room. Returns the spans that are left.
-SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, size_t& room, Keep& keep) {
-  const SampleSet& spans = readout.behind[place];
-  if (spans.empty() || readout.is_overfull) {
-    return spans;
+/// Adds a module's claims in these spans, as far as there is room. Returns the spans that it has dealt with.
+SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, const SampleSet& spans, size_t& room,
+                                Keep& keep) {
+  if (spans.empty() || room == 0 || readout.is_overfull) {
+    return {};
   }
   const ModuleId module = readout.modules[place];
   Listing& common = listings_[module.value];
@@ -216,36 +245,71 @@ SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, size_t& 
     listing.claims = (claims & listing.spans).ranges;
   }
   room -= std::min(room, listing.claims.size());
-  SampleSet left = spans - listing.spans;
   if (!listing.spans.empty()) {
-    keep.changes->spans.push_back({module, std::move(listing.spans.ranges)});
+    keep.changes->spans.push_back({module, listing.spans.ranges});
   }
   if (!listing.claims.empty()) {
     keep.claims.push_back({module, std::move(listing.claims)});
   }
+  return std::move(listing.spans);
+}
+
+/// What the node has never had goes first, in parts. What has changed besides goes in one Keep, since more
+/// changes could outrun its parts for ever. Returns where the node is behind if it takes this Keep.
+ClaimBook::Spans ClaimBook::put_changes(Readout& readout, Keep& keep) {
+  readout.is_overfull = is_overfull(readout);
+  for (const ModuleId module : readout.modules) {
+    spread_changes(module);
+  }
+  const bool is_in_parts = std::ranges::any_of(readout.behind, is_endless);
+  // A silent node falls ever further behind, and what it is sent is most likely lost.
+  const int64_t allowed = readout.is_passed_over || ranges_left_ <= 0 ? 0
+                          : is_in_parts                               ? ranges_left_
+                                                                      : max_claimed_windows - least_ranges;
+  size_t room = allowed + least_ranges;
+  Spans left;
+  left.reserve(readout.modules.size());
+  keep.claims.reserve(readout.modules.size());
+  keep.changes->spans.reserve(readout.modules.size());
+  for (uint32_t place = 0; place < readout.modules.size(); ++place) {
+    const SampleSet& behind = readout.behind[place];
+    if (!is_in_parts) {
+      left.push_back(behind - put_claims(readout, place, behind, room, keep));
+    } else if (is_endless(behind)) {
+      left.push_back(behind - put_claims(readout, place, {{behind.ranges.back()}}, room, keep));
+    } else {
+      left.push_back(behind);
+    }
+  }
+  const int64_t beyond_least = std::max<int64_t>(0, allowed - static_cast<int64_t>(room));
+  ranges_left_ -= beyond_least;
+  readout.ranges_sent += beyond_least;
   return left;
+}
+
+bool ClaimBook::is_resting(const Readout& readout) const {
+  return now_ < readout.completed_at + readout.rest / (readout.is_urgent ? haste : 1);
 }
 
 Keep ClaimBook::next_keep(uint32_t index) {
   Readout& readout = readouts_[index];
-  Keep keep{.epoch = epoch_, .serial = ++serial_, .through = claimed_, .changes = KeepChanges{readout.base}};
+  const TriggerId through = put_off_.first() ? *put_off_.first() - 1 : claimed_;
+  Keep keep{.epoch = epoch_, .serial = ++serial_, .through = through, .changes = KeepChanges{readout.base}};
   keep.next_windows = next_windows_;
-  // A silent node falls ever further behind, and what it is sent is most likely lost.
-  const size_t allowed = readout.is_passed_over ? 0 : ranges_left_;
-  size_t room = allowed + least_ranges;
-  Unanswered sent{keep.serial};
-  sent.behind.reserve(readout.modules.size());
-  keep.claims.reserve(readout.modules.size());
-  keep.changes->spans.reserve(readout.modules.size());
-  readout.is_overfull = is_overfull(readout);
-  for (uint32_t place = 0; place < readout.modules.size(); ++place) {
-    spread_changes(readout.modules[place]);
-    sent.behind.push_back(put_claims(readout, place, room, keep));
+  if (is_resting(readout)) {
+    keep.changes->is_last = false;
+    readout.unanswered.push_back({keep.serial, readout.behind});
+  } else {
+    Spans left = put_changes(readout, keep);
+    keep.changes->is_last = !readout.is_overfull && std::ranges::all_of(left, &SampleSet::empty);
+    readout.is_urgent = !keep.changes->is_last && !readout.is_passed_over;
+    readout.unanswered.push_back({keep.serial, std::move(left)});
   }
-  ranges_left_ -= allowed - std::min(allowed, room - std::min(room, least_ranges));
-  keep.changes->is_last = !readout.is_overfull && std::ranges::all_of(sent.behind, &SampleSet::empty);
-  readout.is_urgent = !keep.changes->is_last && !readout.is_passed_over;
-  readout.unanswered.push_back(std::move(sent));
+  if (keep.changes->is_last) {
+    const Duration per_range = std::max(nodes_rest_per_range, shards_rest_per_range * std::ssize(own_));
+    readout.completed_at = now_;
+    readout.rest = std::min(longest_rest_, per_range * std::exchange(readout.ranges_sent, 0));
+  }
   if (readout.unanswered.size() > most_unanswered) {
     readout.unanswered.pop_front();
   }
@@ -282,10 +346,22 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
 void ClaimBook::set_recent(SampleRange recent) {
   const bool is_worthwhile = windows_ >= least_covered_windows && recent.size() <= hold_samples_ / 2;
   demand_.set_recent(is_worthwhile ? recent : SampleRange{}, hold_samples_ / 2);
+  // A node with a time of its own may overwrite a window sooner.
+  const bool puts_off =
+      std::cmp_greater_equal(windows_, least_windows_to_put_off()) && !recent.empty() &&
+      std::ranges::none_of(own_, [this](uint32_t index) { return readouts_[index].has_own_time; });
+  put_off_.allow(puts_off
+                     ? SampleRange{endangered_ + time_to_spare / config_.detector.sample_period, recent.begin}
+                     : SampleRange{});
 }
 
-void ClaimBook::review() {
-  ranges_left_ = ranges_per_review;
+void ClaimBook::review(Instant now) {
+  now_ = now;
+  put_off_.review(now, [this](ModuleId module, SampleRange frames) {
+    note_endangered(frames.begin, {&module, 1});
+    demand_.add(frames, {&module, 1});
+  });
+  ranges_left_ = std::min<int64_t>(ranges_left_, 0) + ranges_per_review;
   if (narrowed_demand_.most_total_size() > 0) {
     narrowed_demand_.total_size();  // This keeps the bound close.
   }

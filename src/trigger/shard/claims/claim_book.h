@@ -12,6 +12,7 @@
 #include "format/readout_messages.h"
 #include "trigger/model/demand.h"
 #include "trigger/model/interim_record.h"
+#include "trigger/shard/claims/put_off_claims.h"
 
 namespace pluck {
 
@@ -28,7 +29,11 @@ struct TriggerPart {
 ///
 /// For each node and module it knows the spans of time in which the node may be behind, as of the last Keep
 /// that the node answered. A Keep has the claims within those spans, so its size follows the changes and not
-/// the backlog. Where that is still too much, as after a takeover, the changes go in parts.
+/// the backlog. What a node has never had, as after a takeover, goes in parts.
+///
+/// Changes that are scattered over the backlog make those spans all of it, and a node has to rewrite all that
+/// it stores in any case. So after each Keep a node *rests* for a time in proportion to its size, and gets
+/// only empty parts. The work in a second is then bounded on both sides, however large the backlog grows.
 ///
 /// A trigger claims its window on all nodes of its modules, until it is narrowed to the silent ones. Narrowed
 /// windows are kept by module, so a node that any of them awaits has all that lie on its modules. Admission
@@ -61,19 +66,22 @@ class ClaimBook {
   void on_kept(uint32_t index, const Kept& kept);
   /// Samples before this one could leave the ring before a node's next regular Keep.
   void set_endangered(SampleIndex sample) { endangered_ = sample; }
-  /// Under load these frames may be claimed whole. They must be too young for any node to copy them soon.
+  /// Under load these frames may be claimed whole. They must be too young for any node to copy them soon, and
+  /// the claims of older windows may then be put off. So all inherited triggers must be claimed by now.
   void set_recent(SampleRange recent);
   /// For Keep::next_windows.
   void expect_windows(std::optional<DetectorTime> time) { next_windows_ = time; }
   /// Whether the node should get a Keep before its turn.
-  bool is_urgent(uint32_t readout) const { return readouts_[readout].is_urgent; }
+  bool is_urgent(uint32_t readout) const {
+    return readouts_[readout].is_urgent && !is_resting(readouts_[readout]);
+  }
 
   /// A node that is passed over, for being silent or overfull, is sent little, and only in its turn.
   void pass_over(uint32_t readout, bool is_silent);
   /// Such a node would take a claim on the recent frames for a late one.
   void note_own_time(uint32_t readout, bool has_own_time) { readouts_[readout].has_own_time = has_own_time; }
-  /// Allows the next few Keeps more ranges.
-  void review();
+  /// Claims what has been put off for long enough, and allows the next few Keeps more ranges.
+  void review(Instant now);
 
  private:
   using Spans = std::vector<SampleSet>;  ///< For each module of a node.
@@ -87,6 +95,9 @@ class ClaimBook {
     uint64_t base = 0;
     Spans behind;  ///< Where the node is behind, given the Keep `base`.
     std::deque<Unanswered> unanswered;
+    int64_t ranges_sent = 0;  ///< Since the last Keep that completed its claims.
+    Instant completed_at;     ///< When that went out.
+    Duration rest{};          ///< From then on.
     bool is_urgent = false;
     bool is_passed_over = false;
     bool is_overfull = false;
@@ -104,28 +115,36 @@ class ClaimBook {
 
   static ModuleId place_of(ModuleId module, const Readout& readout);
   bool is_overfull(const Readout& readout) const;
+  bool is_resting(const Readout& readout) const;
+  void note_endangered(SampleIndex first, std::span<const ModuleId> modules);
   static void start_afresh(Readout& readout);
   void count_awaiting(const SharedLinks& awaited, int64_t sign);
   void review_cover(Readout& readout);
   void spread_changes(ModuleId module);
   static void note_changes(Readout& readout, size_t place, const SampleSet& changed);
   static Listing list_claims(const Demand& demand, ModuleId module, const SampleSet& spans, size_t room);
-  SampleSet put_claims(const Readout& readout, uint32_t place, size_t& room, Keep& keep);
+  SampleSet put_claims(const Readout& readout, uint32_t place, const SampleSet& spans, size_t& room,
+                       Keep& keep);
+  Spans put_changes(Readout& readout, Keep& keep);
 
   const Config& config_;
   Epoch epoch_;
   int64_t hold_samples_;
+  Duration longest_rest_;
+  int64_t longest_rest_samples_;
   std::vector<Readout> readouts_;
   std::span<const uint32_t> own_;
   std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
   int64_t windows_ = 0;                             ///< Of all triggers, once for each of their modules.
   Demand demand_;
+  PutOffClaims put_off_;
   Demand narrowed_demand_;
   absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
   absl::flat_hash_map<SharedLinks, int64_t> awaiting_;  ///< How many of those await just these links.
   int64_t least_size_ = 0;                              ///< Of `demand_`, since that was last worked out.
   std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
-  size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
+  int64_t ranges_left_ = 0;        ///< For the Keeps until the next review. A large one leaves a debt.
+  Instant now_;                    ///< Of the last review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
   SampleIndex endangered_;

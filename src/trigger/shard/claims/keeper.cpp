@@ -134,7 +134,7 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
   claims_.expect_windows(facts.next_windows);
   claims_.set_endangered(config_.detector.sample_from(review.detector_now - config_.buffer + review.round));
   claims_.set_recent(recent_frames(review));
-  claims_.review();
+  claims_.review(now);
   lags_.review(facts.log.excluded);
   // Triggers wait for these nodes' word.
   if (lags_.awaited().size() <= most_asked_out_of_turn) {
