@@ -54,6 +54,13 @@ void ReadoutWatch::take_over(Instant led_until, std::span<const Arrears> arrears
   // What kept the cluster from having a leader may have kept the builders from the nodes, too.
   if (const Instant now = context_.world.now(); now - led_until > longest_takeover) {
     alone_at_ = now;
+    // What the last leader had counted by then stands, and this one's count goes on from it.
+    for (Poll& poll : polls_) {
+      if (poll.silent_before > 0ns && poll.silence.waiting()) {
+        poll.silence.heard();
+        poll.silence.expect_answer(now);
+      }
+    }
   }
   modules_.take_over(led_until - context_.config.link_wait - patience, arrears);
   // As if each node had last answered then. Arrears that began later are a part of its silence.

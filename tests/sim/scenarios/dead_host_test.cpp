@@ -147,6 +147,22 @@ TEST_P(Scenario, ANewLeaderFinishesWhatWaitedForADeadHost) {
   EXPECT_LT(stream.bystanders_wait(1), 3s);
 }
 
+TEST_P(Scenario, ASlowTakeoverDoesNotBeginTheWaitForADeadHostAnew) {
+  Config config = folded_config();
+  config.buffer = config.hold = 8s;
+  Trial& trial = begin(config);
+  Stream stream(trial, {.every = 200ms});
+  stream.lose_the_host(20s);
+  stream.play(6s);
+  const Node& leader = trial.leader();
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    node.id == leader.id ? trial.faults.crash(node, 1h) : trial.faults.pause(node.id, 2500ms);
+  }
+  trial.run_for(2500ms + 4s);
+  EXPECT_FALSE(stream.touching().at(10)->is_open());
+  stream.expect_all_saved();
+}
+
 TEST_P(Scenario, ARunIsRolledWhileAHostIsDead) {
   Trial& trial = begin(folded_config());
   Stream stream(trial);
