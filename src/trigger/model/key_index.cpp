@@ -107,6 +107,7 @@ void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint
   const bool is_new = slice.entries.emplace(id.hash, Entry{trigger, fingerprint >> 1}).second;
   PLUCK_CHECK(is_new);
   ++slice.unsaved;
+  ++added_;
 }
 
 void KeyIndex::mark_saved(const DecisionId& id, bool complete) {
@@ -129,7 +130,9 @@ void KeyIndex::forget(DetectorTime now, Duration retention) {
   elapsed_ += std::clamp(now, before, before + 2 * retention) - before;
   recent_.reset();
   auto next = slices_.lower_bound(sweep_from_);
-  for (Budget budget; next != slices_.end() && !budget.is_spent();) {
+  // It keeps up at any rate, and costs less than the adding did.
+  for (Budget budget(Budget::for_a_loop + std::exchange(added_, 0));
+       next != slices_.end() && !budget.is_spent();) {
     const auto place = next++;
     Slice& slice = place->second;
     budget.spend(4);

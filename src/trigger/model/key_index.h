@@ -86,6 +86,7 @@ class KeyIndex {
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   int64_t sweep_from_ = INT64_MIN;  ///< The slice at which forget() ran out of its budget.
+  int64_t added_ = 0;               ///< Since the last forget().
   /// The last search among the slices, and what it found.
   std::optional<std::pair<int64_t, Slice*>> recent_;
 };

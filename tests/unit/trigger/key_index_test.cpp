@@ -55,6 +55,27 @@ TEST(KeyIndex, TellsNewDecisionsFromThoseWhoseEntriesAreGone) {
   EXPECT_TRUE(keys.rules_out(DecisionId::of(other)));
 }
 
+TEST(KeyIndex, AgesEntriesAsFastAsTheyCome) {
+  constexpr Duration step = 40ms;
+  constexpr uint64_t per_step = 160'000;
+  KeyIndex keys;
+  const auto id_of = [&](uint64_t number) {
+    Decision other = decision;
+    other.t += step * static_cast<int64_t>(number) / static_cast<int64_t>(per_step);
+    return DecisionId::of(other);
+  };
+  // The retention is long in steps, so entries are turned into traces and not just dropped.
+  for (uint64_t number = 0; number < 16 * per_step; ++number) {
+    keys.add(id_of(number), TriggerId{number + 1}, 0);
+    keys.mark_saved(id_of(number), true);
+    if (number % per_step == 0) {
+      keys.forget(id_of(number).t, 16 * step);
+    }
+  }
+  EXPECT_EQ(keys.find(id_of(9 * per_step)), nullptr);
+  EXPECT_NE(keys.find(id_of(14 * per_step)), nullptr);
+}
+
 TEST(KeyIndex, ALeapOfTheClockCastsNoDoubtOnTheTimesThatItSkipped) {
   KeyIndex keys;
   const DecisionId id = DecisionId::of(decision);
