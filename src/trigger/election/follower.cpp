@@ -4,7 +4,6 @@
 
 #include "log/freed_pages.h"
 #include "log/volumes.h"
-#include "trigger/model/candidate.h"
 #include "trigger/model/dump_hits.h"
 
 namespace pluck {
@@ -63,18 +62,18 @@ void Ledger::give_up(TriggerRange triggers) {
 
 bool Follower::advance_to(const std::optional<BlobRef>& head, Instant now) {
   while (scan_) {
-    std::optional<Page> page = scan_->next();
-    if (!page && !scan_->finished()) {
+    const std::optional<Result<>> taken = stage_ == Stage::applying ? apply_next() : take_next();
+    if (!taken && (!scan_->finished() || !decoding_.empty())) {
       return false;
     }
-    if (!page && !scan_->error() && stage_ == Stage::finding_settings) {
+    if (!taken && !scan_->error() && stage_ == Stage::finding_settings) {
       finish();
       break;
     }
-    const Result<> taken = page ? take(*page) : tl::unexpected(scan_->error().value_or(Error{}));
-    if (!taken) {
-      error_ = taken.error();
+    if (!taken || !*taken) {
+      error_ = taken ? taken->error() : scan_->error().value_or(Error{});
       scan_.reset();
+      decoding_.clear();
       ledger_ = {};
     }
   }
@@ -121,30 +120,52 @@ void Follower::scan(Stage stage, LogScan::Wanted wanted) {
     }
     return !is_freed && wanted(contents);
   };
-  scan_ =
-      std::make_unique<LogScan>(blobs_, target_.ref, unless_freed, std::bind_front(&Follower::on_hole, this));
+  const auto in_its_turn = [this](const Hole& hole) {
+    if (stage_ == Stage::applying) {
+      decoding_.add(hole);
+    } else {
+      on_hole(hole);
+    }
+  };
+  decoding_.clear();
+  scan_ = std::make_unique<LogScan>(blobs_, target_.ref, unless_freed, in_its_turn);
 }
 
-Result<> Follower::take(const Page& page) {
-  switch (stage_) {
-    case Stage::reading_head:
-      return on_head(page);
-    case Stage::finding_start:
-      if (!passes_over(page)) {
-        on_start(std::min(first_page_, page.header.number));
-      }
-      return {};
-    case Stage::applying:
-      return apply(page);
-    case Stage::finding_settings:
-      return page.body().map([&](const PageBody& body) {
-        note_settings(page, body);
-        if (knows_settings()) {
-          finish();
-        }
-      });
+std::optional<Result<>> Follower::take_next() {
+  const std::optional<Page> page = scan_->next();
+  if (!page) {
+    return std::nullopt;
   }
-  return {};
+  if (stage_ == Stage::reading_head) {
+    return on_head(*page);
+  }
+  if (stage_ == Stage::finding_start) {
+    if (!passes_over(*page)) {
+      on_start(std::min(first_page_, page->header.number));
+    }
+    return Result<>{};
+  }
+  return page->body().map([&](const PageBody& body) {
+    note_settings(*page, body);
+    if (knows_settings()) {
+      finish();
+    }
+  });
+}
+
+std::optional<Result<>> Follower::apply_next() {
+  for (std::optional<Page> page; !decoding_.is_full() && (page = scan_->next());) {
+    decoding_.add(std::move(*page));
+  }
+  const std::shared_ptr<const DecodingQueue::Item> item = decoding_.take();
+  if (item == nullptr) {
+    return std::nullopt;
+  }
+  if (item->hole) {
+    on_hole(*item->hole);
+    return Result<>{};
+  }
+  return item->body.and_then([&](const DecodedPage& body) { return apply(item->page, body); });
 }
 
 Result<> Follower::on_head(const Page& page) {
@@ -218,39 +239,23 @@ void Follower::start_afresh_from(PageNumber first) {
   });
 }
 
-Result<> Follower::apply(const Page& page) {
-  Result<PageBody> body = page.body();
-  PLUCK_TRY(body);
-  note_settings(page, *body);
+Result<> Follower::apply(const Page& page, const DecodedPage& body) {
+  note_settings(page, body.rest);
   if (page.header.number < first_page_) {
-    apply_records(page, body->saved);
+    apply_records(page, body.saved);
     return {};
   }
   if (!std::exchange(follows_hole_, false) && ledger_.head &&
       (page.header.catalog.empty() || page.header.catalog.back().last_page.id != ledger_.head->id)) {
     return failure("log page {} does not follow the page that was read before it", page.header.number);
   }
-  for (Accepted& accepted : body->accepted) {
-    // The log's state has it while it is open, and afterwards its trace leads to a search.
-    if (accepted.decision.dump) {
-      ledger_.keys.add(DecisionId::of(accepted.decision), accepted.trigger, 0);
-      ledger_.keys.give_up(DecisionId::of(accepted.decision));
-      continue;
-    }
-    Trigger& trigger = ledger_.unsaved.add(accepted.trigger);
-    trigger.decision = DecisionId::of(accepted.decision);
-    trigger.page = page.header.number;
-    trigger.window = accepted.decision.window();
-    trigger.modules = std::move(accepted.modules);
-    trigger.share = share_of(accepted.decision.type, config_);
-    ledger_.keys.add(trigger.decision, trigger.id, fingerprint_of(accepted.decision));
-  }
-  for (auto& [trigger, record] : interim_records_of(*body, last_awaited_)) {
+  apply_decisions(page.header.number, body);
+  for (auto& [trigger, record] : interim_records_of(body.rest, last_awaited_)) {
     if (ledger_.unsaved.find(trigger) != nullptr) {
       ledger_.interim[trigger] = std::move(record);
     }
   }
-  apply_records(page, body->saved);
+  apply_records(page, body.saved);
   if (page.ref.id == target_.ref.id || page.header.number.value % pages_between_sweeps == 0) {
     ledger_.keys.forget(page.header.written_at, retention_);
   }
@@ -270,16 +275,37 @@ Result<> Follower::apply(const Page& page) {
   return {};
 }
 
-void Follower::apply_records(const Page& page, std::span<const Saved> records) {
+void Follower::apply_decisions(PageNumber page, const DecodedPage& body) {
+  constexpr uint32_t rows_ahead = 8;
+  const Batch& batch = *body.accepted;
+  for (uint32_t row = 0; row < batch.size(); ++row) {
+    ledger_.keys.prefetch(batch.ids[std::min(row + rows_ahead, batch.size() - 1)]);
+    ledger_.keys.add(batch.ids[row], body.triggers[row], batch.fingerprints[row]);
+    // The log's state has it while it is open, and afterwards its trace leads to a search.
+    if (batch.traits[row].is_dump) {
+      ledger_.keys.give_up(batch.ids[row]);
+      continue;
+    }
+    Trigger& trigger = ledger_.unsaved.add(body.triggers[row]);
+    trigger.decision = batch.ids[row];
+    trigger.page = page;
+    trigger.window = batch.windows[row];
+    const std::span<const ModuleId> modules = batch.modules_of(row);
+    trigger.modules.assign(modules.begin(), modules.end());
+    trigger.share = batch.traits[row].share;
+  }
+}
+
+void Follower::apply_records(const Page& page, std::span<const DecodedPage::Record> records) {
   std::optional<DetectorTime> earliest_window = DetectorTime::max();
-  for (const Saved& saved : records) {
+  for (const DecodedPage::Record& saved : records) {
     const Trigger* trigger = ledger_.unsaved.find(saved.trigger);
     if (trigger == nullptr) {
       earliest_window.reset();
       continue;
     }
     earliest_window = std::min(earliest_window, std::optional(trigger->window.begin));
-    ledger_.keys.mark_saved(trigger->decision, saved.missing.empty());
+    ledger_.keys.mark_saved(trigger->decision, saved.is_complete);
     ledger_.unsaved.erase(saved.trigger);
     ledger_.interim.erase(saved.trigger);
   }

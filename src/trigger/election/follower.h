@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "log/log_scan.h"
+#include "trigger/election/decoding_queue.h"
 #include "trigger/model/interim_record.h"
 #include "trigger/model/key_index.h"
 #include "trigger/model/trigger_table.h"
@@ -47,8 +48,11 @@ struct Ledger {
 /// of reach.
 class Follower {
  public:
-  Follower(BlobStore& blobs, const Config& config)
-      : blobs_(blobs), config_(config), retention_(key_retention(config)) {}
+  Follower(BlobStore& blobs, const Config& config, DecodingQueue::Offload offload)
+      : blobs_(blobs),
+        config_(config),
+        retention_(key_retention(config)),
+        decoding_(config, std::move(offload)) {}
 
   /// Does what it can towards `head`. True if the ledger is there.
   bool advance_to(const std::optional<BlobRef>& head, Instant now);
@@ -71,15 +75,18 @@ class Follower {
   enum class Stage : uint8_t { reading_head, finding_start, applying, finding_settings };
 
   void scan(Stage stage, LogScan::Wanted wanted);
-  Result<> take(const Page& page);
+  /// Nothing if no page is there to be taken.
+  std::optional<Result<>> take_next();
+  std::optional<Result<>> apply_next();
   Result<> on_head(const Page& page);
   bool passes_over(const Page& page);
   void read_on();
   void on_start(PageNumber first);
   void start_afresh_from(PageNumber first);
   DetectorTime horizon() const { return target_.header.written_at - retention_; }
-  Result<> apply(const Page& page);
-  void apply_records(const Page& page, std::span<const Saved> records);
+  Result<> apply(const Page& page, const DecodedPage& body);
+  void apply_decisions(PageNumber page, const DecodedPage& body);
+  void apply_records(const Page& page, std::span<const DecodedPage::Record> records);
   void on_hole(const Hole& hole);
   void note_settings(const Page& page, const PageBody& body);
   bool knows_settings() const;
@@ -99,6 +106,7 @@ class Follower {
   bool follows_hole_ = false;
   SharedLinks last_awaited_;
   std::unique_ptr<LogScan> scan_;
+  DecodingQueue decoding_;  ///< What the scan has given, while the stage is `applying`.
   std::optional<Error> error_;
 };
 

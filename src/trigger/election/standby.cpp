@@ -25,7 +25,7 @@ constexpr size_t max_operators = 8;
 
 Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance forbearance)
     : context_(context),
-      follower_(context.blobs, context.config),
+      follower_(context.blobs, context.config, std::bind_front(&World::offload, &context.world)),
       relay_(context.world),
       challenge_(context, was_deposed),
       forbearance_(forbearance) {}

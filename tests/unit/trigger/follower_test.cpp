@@ -27,7 +27,10 @@ class FollowerTest : public testing::Test {
 
   FakeLog log_;
   Config config_{.detector = FakeLog::detector, .buffer = 70s};
-  Follower follower_{log_.blobs, config_};
+  std::optional<std::vector<std::function<void()>>> put_off_;  ///< The workers' queue, if there is one.
+  Follower follower_{log_.blobs, config_, [this](Worker /*worker*/, const std::function<void()>& work) {
+                       put_off_ ? put_off_->push_back(work) : work();
+                     }};
   uint64_t accepted_ = 0;
   Instant now_{1h};
 };
@@ -41,6 +44,35 @@ TEST_F(FollowerTest, ALedgerThatIsFarBehindIsKeptIfAFreshOneTakesMorePages) {
   for (uint64_t number = 1; number <= accepted_; ++number) {
     ASSERT_NE(ledger.unsaved.find(trigger_id(FakeLog::run, number)), nullptr);
   }
+}
+
+TEST_F(FollowerTest, PagesAndHolesCountInTheirOrderHoweverTheWorkersFinish) {
+  write(1);
+  catch_up();
+  for (uint64_t page = 0; page < 40; ++page) {
+    log_.write({.accepted = {FakeLog::accepted(accepted_ + 1, samples(0, 10))},
+                .saved = {FakeLog::saved(accepted_)}});
+    ++accepted_;
+    if (page == 20) {
+      log_.blobs.lost.insert(log_.head.id);
+    }
+  }
+  put_off_.emplace();
+  size_t most_at_once = 0;
+  while (!follower_.advance_to(log_.head, now_)) {
+    ASSERT_FALSE(follower_.error());
+    if (!log_.blobs.serve_round()) {
+      ASSERT_FALSE(put_off_->empty());
+      most_at_once = std::max(most_at_once, put_off_->size());
+      put_off_->back()();
+      put_off_->pop_back();
+    }
+  }
+  EXPECT_GT(most_at_once, 4);
+  Ledger ledger = follower_.take_ledger();
+  EXPECT_TRUE(ledger.has_holes);
+  ASSERT_NE(ledger.unsaved.first(), nullptr);
+  EXPECT_EQ(ledger.unsaved.first()->id, trigger_id(FakeLog::run, accepted_));
 }
 
 /// Their times are recent, as they are after a clock has been set back.

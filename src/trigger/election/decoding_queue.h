@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "log/hole.h"
+#include "trigger/model/batch.h"
+
+namespace pluck {
+
+/// A page's body, with all the work done that does not depend on the pages before it.
+struct DecodedPage {
+  struct Record {
+    TriggerId trigger;
+    bool is_complete = false;
+  };
+
+  /// The accepted decisions. The log has them already, so the batch has no sessions, tags or encoded
+  /// decisions. Nor has it settings or samples, since an earlier page names the detector.
+  SharedBatch accepted;
+  std::vector<TriggerId> triggers;  ///< By row.
+  std::vector<Record> saved;
+  PageBody rest;  ///< Without those two lists.
+};
+
+Result<DecodedPage> decode_page(const Page& page, const Config& config);
+
+/// Has several pages decoded at once on workers, and gives them back in their order, with the holes between
+/// them.
+class DecodingQueue {
+ public:
+  /// As World::offload.
+  using Offload = std::function<void(Worker, const std::function<void()>&)>;
+  struct Item {
+    std::optional<Hole> hole;  ///< It takes the place of the other two.
+    Page page;
+    Result<DecodedPage> body;
+    std::atomic<bool> is_done = false;  ///< Until then `body` belongs to the worker.
+  };
+
+  DecodingQueue(const Config& config, Offload offload) : config_(config), offload_(std::move(offload)) {}
+
+  void add(Page page);
+  void add(const Hole& hole);
+  /// The oldest, or null if that is not done.
+  std::shared_ptr<const Item> take();
+  void clear() { items_.clear(); }
+
+  bool empty() const { return items_.empty(); }
+  bool is_full() const;
+
+ private:
+  const Config& config_;
+  Offload offload_;
+  std::deque<std::shared_ptr<Item>> items_;
+};
+
+}  // namespace pluck
