@@ -165,7 +165,7 @@ Beyond 64 MB the leader stops reading from the clients with large queues.
 ## Takeover
 
 The leader writes to etcd at least ten times a second. The standbys follow the log, and one raises the epoch when those
-writes have stopped for 0.6 s, or when the leader is cut off. It commits two pages
+writes have stopped for 0.6 s, when the leader is cut off, or when [its process has ended](a-quick-takeover.md). It commits two pages
 before it answers anybody, then claims and finishes what is unsaved. Each page lists the earlier ones with records that have not been called `saved`,
 and it checks their packs if a storage node is in doubt, as all are for the time before its process started. Every write to etcd swaps the whole value, so a
 deposed leader can neither commit nor confirm a refusal. It goes on across holes in the log, and gives up

@@ -34,9 +34,18 @@ The scenario `TheMedianWaitIsAFewTimesTheRoundTripsAndSyncs` plays 20 kHz on six
 
 Its jobs take under 20 ms, so the old rule never stretched their tick, and it cannot show that gain. On the real machines they took 22 ms.
 
+Real processes ran in turn with 972fa891, three times each, on a 32-core AMD EPYC that ran nothing else: 600 modules with few bytes on 30 loopback hosts, with disks in memory and four clients. This was with all four changes.
+
+| Load | Build | p50, ms | p99 | Storage nodes' cores | Builders' | Trigger nodes' |
+|---|---|---|---|---|---|---|
+| 20 kHz for 3 s | 972fa891 | 26, 25, 26 | 34, 34, 34 | 1.6 | 2.6 to 2.7 | 1.0 to 1.1 |
+| | Now | 17, 17, 17 | 26, 25, 25 | 1.8 to 1.9 | 2.4 to 2.5 | 1.1 |
+| 250 kHz for 4 s | 972fa891 | 33, 32, 33 | 49, 45, 46 | | | |
+| | Now | 24, 25, 24 | 37, 39, 35 | | | |
+
 ## What they cost
 
-These are reckoned, not measured.
+Apart from those cores, these are reckoned and not measured.
 
 - **Pages.** One is written at a time, so between hosts they follow each other at about 4 ms, not 2. At 20 kHz that is 250 a second in place of 140, with as many swaps, and under 1 MB/s more of headers and padding on each of three disks.
   A storage node's index grows with them until they are freed. From about 140 kHz, and below 6, nothing changes.

@@ -6,6 +6,8 @@ namespace {
 /// Asking the other nodes costs a healthy session nothing, so this can be short.
 constexpr Duration suspect_after = 3 * session_heartbeat;
 constexpr Duration ask_every = 40ms;
+/// Just after a leader was last heard, when another may be about to take over.
+constexpr Duration ask_soonest = 5ms;
 /// By then a dead leader has been replaced.
 constexpr Duration unreachable_after = 700ms;
 constexpr Duration least_patience = 2s;
@@ -51,7 +53,8 @@ void LeaderLink::on_not_leader(Peer peer) {
     drop(peer);
     return;
   }
-  candidate(peer) = {.ask_at = world_.now() + ask_every, .patience = least_patience};
+  const Duration pause = std::clamp((world_.now() - heard_at_) / 4, ask_soonest, ask_every);
+  candidate(peer) = {.ask_at = world_.now() + pause, .patience = least_patience};
   ask_for_detour(peer);
 }
 

@@ -109,9 +109,10 @@ Deadline::Deadline(Tcp::socket& socket, Duration limit) : timer_(socket.get_exec
   timer_.async_wait(lifetime_.guard([&socket](ErrorCode) { hang_up(socket); }));
 }
 
-Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient, Packets packets) {
-  if (open_socket(socket, endpoint.protocol())) {
-    co_return false;
+Async<ErrorCode> try_to_connect(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient,
+                                Packets packets) {
+  if (const ErrorCode error = open_socket(socket, endpoint.protocol())) {
+    co_return error;
   }
   tune(socket.native_handle(), dialler_patience);
   if (packets == Packets::small) {
@@ -122,11 +123,18 @@ Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_pati
   ErrorCode error;
   co_await socket.async_connect(endpoint, noting(error));
   // Dialling a local port on which nobody listens can connect a socket to itself.
-  const bool connected = !error && socket.local_endpoint(error) != endpoint && !error;
-  if (!connected) {
+  if (!error && socket.local_endpoint(error) == endpoint) {
+    error = asio::error::connection_refused;
+  }
+  if (error) {
     hang_up(socket);
   }
-  co_return connected;
+  co_return error;
+}
+
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient, Packets packets) {
+  const ErrorCode error = co_await try_to_connect(socket, endpoint, is_patient, packets);
+  co_return !error;
 }
 
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint) {

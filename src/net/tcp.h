@@ -59,6 +59,9 @@ class Deadline {
 };
 
 /// One attempt, of half a second at most, with a socket that is not open.
+Async<ErrorCode> try_to_connect(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient = false,
+                                Packets packets = Packets::large);
+/// The same, for callers that need no cause.
 Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient = false,
                        Packets packets = Packets::large);
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint);

@@ -3,6 +3,7 @@
 #include <ctime>
 #include <thread>
 
+#include "core/free_memory.h"
 #include "etcd/etcd_register.h"
 #include "logbook/logbook_keeper.h"
 #include "net/socket_world.h"
@@ -36,8 +37,9 @@ Result<> run_trigger(const Config& config, const Node& node) {
     entry.revision = told.revision;
     keeper.book().merge(std::move(entry));
   };
-  const std::unique_ptr<Machine> machine = make_trigger_node(
-      **world, **etcd, config, node, threads, processor_time, open_archived_pages(wake), &chronicle);
+  const std::unique_ptr<Machine> machine =
+      make_trigger_node(**world, **etcd, config, node, threads, processor_time, open_archived_pages(wake),
+                        &chronicle, {knock_through(**world, config), available_memory()});
   run_with_note(**world, config, node, keeper.beside(*machine));
   return {};
 }

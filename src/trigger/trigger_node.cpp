@@ -20,7 +20,7 @@ class TriggerNode : public Machine {
  public:
   TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
               StepMeter::ProcessorTime processor_time, std::unique_ptr<PageArchive> archive,
-              const Chronicle* chronicle)
+              const Chronicle* chronicle, OwnHost host)
       : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
         blobs_(BlobStore::create(world, config)),
         archive_(std::move(archive)),
@@ -34,11 +34,13 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{reception_, etcd, *blobs_,   builders_,           seats_,   notes_, late_witnesses_,
-                 config,     self, *archive_, succession_.named(), chronicle},
+        context_{
+            reception_, etcd, *blobs_,   builders_,           seats_,    notes_,          late_witnesses_,
+            config,     self, *archive_, succession_.named(), chronicle, host.free_memory},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
-        standby_(std::make_unique<Standby>(context_)) {
+        knock_(std::move(host.knock)),
+        standby_(std::make_unique<Standby>(context_, knock_)) {
     pace_.watch(meter_);
     for (uint32_t shard = 0; shard < seats_.layout().size(); ++shard) {
       pace_.watch(seats_[shard].meter());
@@ -69,6 +71,9 @@ class TriggerNode : public Machine {
     }
     if (colleagues_.owns(peer)) {
       colleagues_.on_close(peer);
+      if (standby_) {
+        standby_->on_close(context_.config.node(dialled_node(peer)));
+      }
       return;
     }
     candidacy_.on_close(peer);
@@ -166,6 +171,10 @@ class TriggerNode : public Machine {
     succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt, reception_.is_any_hung());
     due = std::min(
         due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect() || reception_.is_any_hung()));
+    if (const bool is_refused = standby_ && standby_->exit_watch().is_refused();
+        !std::exchange(was_refused_, is_refused) && is_refused) {
+      seats_.connect();
+    }
     answer_hellos();
     late_witnesses_.step();
     return std::min({due, notes_.step(), blobs_->step(),
@@ -180,8 +189,8 @@ class TriggerNode : public Machine {
       spdlog::log(succession_.named() ? spdlog::level::info : spdlog::level::warn, "no longer the leader");
       leader_.reset();
       const Instant now = context_.world.now();
-      standby_ =
-          std::make_unique<Standby>(context_, true, seats_.forbearance(step_meter_.forbearance(now), now));
+      standby_ = std::make_unique<Standby>(context_, knock_, true,
+                                           seats_.forbearance(step_meter_.forbearance(now), now));
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
@@ -202,7 +211,8 @@ class TriggerNode : public Machine {
 
   /// Those that came while this node did not serve.
   void answer_hellos() {
-    const bool may_serve_soon = !is_serving() && (leader_ || candidacy_.is_offered());
+    const bool may_serve_soon =
+        !is_serving() && (leader_ || candidacy_.is_offered() || standby_->exit_watch().suspects());
     candidacy_.release(!may_serve_soon, [this](Peer client, const Message& hello) {
       if (is_serving()) {
         leader_->on_client_message(client, hello);
@@ -379,6 +389,8 @@ class TriggerNode : public Machine {
   Instant started_at_ = context_.world.now();
   StepMeter step_meter_;
   LostRecords lost_;
+  Knock knock_;
+  bool was_refused_ = false;  ///< As ExitWatch said in the last step.
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;
@@ -389,9 +401,10 @@ class TriggerNode : public Machine {
 std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
                                            const Node& self, uint32_t shard_threads,
                                            StepMeter::ProcessorTime processor_time,
-                                           std::unique_ptr<PageArchive> archive, const Chronicle* chronicle) {
+                                           std::unique_ptr<PageArchive> archive, const Chronicle* chronicle,
+                                           OwnHost host) {
   return std::make_unique<TriggerNode>(world, etcd, config, self, shard_threads, std::move(processor_time),
-                                       std::move(archive), chronicle);
+                                       std::move(archive), chronicle, std::move(host));
 }
 
 }  // namespace pluck

@@ -11,6 +11,16 @@
 namespace pluck::sim {
 namespace {
 
+/// Every cut is a firewall that rejects, so standbys meet false refusals as well as true ones.
+Knock knock_from(SimWorld& world, const SimNetwork& network) {
+  return [&world, &network](const Node& node, const std::function<void(bool)>& done) {
+    const bool is_up = network.reaches(node.id, node.id);
+    const bool listens = network.reaches(world.self(), node.id) && network.reaches(node.id, world.self()) &&
+                         network.world(node.id).alive();
+    world.post_after(is_up ? 2 * network.conditions.delay : 500ms, [=] { done(is_up && !listens); });
+  };
+}
+
 /// What run_link() does, without threads.
 class LinkProcess final : public Machine {
  public:
@@ -100,10 +110,11 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
     case Role::trigger:
       process.etcd = std::make_unique<SimRegister>(etcd, world);
       process.config = std::make_unique<Config>(trigger_config.value_or(config_));
-      return make_trigger_node(
-          world, *process.etcd, *process.config, node,
-          shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
-          [&world] { return world.processor_time(); }, std::make_unique<FolderPagesModel>(*archive));
+      return make_trigger_node(world, *process.etcd, *process.config, node,
+                               shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
+                               [&world] { return world.processor_time(); },
+                               std::make_unique<FolderPagesModel>(*archive), nullptr,
+                               {knock_from(world, network)});
     case Role::builder:
       // In a third of the trials the builders go without rings, as they do until they have mapped them.
       return make_builder(world, config_, node, [this](uint32_t readout) {

@@ -10,6 +10,7 @@
 #include "trigger/commit/late_witnesses.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/model/dump_hits.h"
+#include "trigger/model/lead_timers.h"
 
 namespace pluck {
 namespace {
@@ -21,8 +22,6 @@ constexpr Duration page_swap_interval = 2ms;
 constexpr Duration confirming_swap_interval = 5ms;
 /// While pages are coming, their swaps confirm the leader, and one in between would only delay them.
 constexpr Duration confirming_swap_interval_between_pages = 20ms;
-constexpr Duration idle_swap_interval = 100ms;
-constexpr Duration out_of_touch_after = 500ms;
 constexpr Duration stalled_after = 1s;
 /// A cluster that goes on after a clean end takes it back, before a node that holds it can drop out unseen.
 constexpr Duration clean_end_lifetime = 10s;

@@ -1,13 +1,13 @@
 #include "trigger/election/challenge.h"
 
+#include "trigger/model/lead_timers.h"
+
 namespace pluck {
 namespace {
 
-/// Long enough for a builder to be asked to try a readout node, to fail, and to say so.
-constexpr Duration patience = 600ms;
+constexpr Duration patience = takeover_delay;
 /// A storage node's answer that comes so soon may have been under way when it failed.
 constexpr Duration time_under_way = 100ms;
-constexpr Duration rest_after_deposal = 10s;
 
 bool lasts(Silence& reason, bool holds, Duration length, Instant now) {
   if (holds) {

@@ -6,13 +6,13 @@
 #include "core/wording.h"
 #include "log/reserve.h"
 #include "trigger/commit/late_witnesses.h"
+#include "trigger/model/lead_timers.h"
 
 namespace pluck {
 namespace {
 
 constexpr Duration read_interval = 40ms;
 constexpr Duration close_read_interval = 3ms;
-constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
 /// The lost pages may have accepted a decision this far ahead. Once it is over, every one of theirs lies
@@ -23,16 +23,29 @@ constexpr size_t max_operators = 8;
 
 }  // namespace
 
-Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance forbearance)
+Standby::Standby(const TriggerContext& context, Knock knock, bool was_deposed, Forbearance forbearance)
     : context_(context),
       follower_(context.blobs, context.config, std::bind_front(&World::offload, &context.world)),
       relay_(context.world),
       challenge_(context, was_deposed),
+      exit_watch_(context.world, std::move(knock), was_deposed),
       forbearance_(forbearance) {}
 
 Instant Standby::step(bool goes_last) {
   goes_last_ = goes_last;
   relay_.step();
+  const Instant knock_due = exit_watch_.step();
+  return std::min(knock_due, call_etcd_if_due());
+}
+
+void Standby::on_close(const Node& colleague) {
+  exit_watch_.on_close(colleague);
+  if (exit_watch_.suspects()) {
+    next_read_ = std::min(next_read_, context_.world.now());
+  }
+}
+
+Instant Standby::call_etcd_if_due() {
   const Instant now = context_.world.now();
   const std::optional<Office> desired = claiming_ || mandate_ ? std::nullopt : next_claim();
   if (calling_ || mandate_) {
@@ -42,7 +55,7 @@ Instant Standby::step(bool goes_last) {
     claim(*desired);
   } else if (now >= next_read_) {
     calling_ = true;
-    next_read_ = now + (now < closely_until_ ? close_read_interval : read_interval);
+    next_read_ = now + (now < closely_until_ || exit_watch_.suspects() ? close_read_interval : read_interval);
     context_.etcd.read(lifetime_.guard([this](const Register::Reply& reply) { observe(reply); }));
   }
   return calling_ ? never : next_read_;
@@ -76,6 +89,9 @@ void Standby::observe(const Register::Reply& reply) {
     run_clock_ = {*office->run_clock, now, same_cluster ? std::optional(seen_at_) : std::nullopt};
   }
   seen_at_ = now;
+  if (office) {
+    exit_watch_.on_office(*office);
+  }
   if (reply.value != value_) {
     value_ = reply.value;
     office_ = office;
@@ -204,10 +220,14 @@ bool Standby::is_chosen_by(const Office& office) const {
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
   const Duration extra = forbearance_.at(context_.world.now()) + (goes_last_ ? takeover_delay : 0ms);
+  // With no run open nothing is gained by haste. And while a cluster goes down, a takeover that is cut short
+  // would hide the clean end of its log.
+  const bool is_urgent = state.phase != RunPhase::stopped && state.ending == LogEnding::none;
+  const Duration patience = is_urgent ? exit_watch_.patience().value_or(takeover_delay) : takeover_delay;
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
          is_chosen_by(office) || (!office.successor && office.holder == context_.self.index) ||
-         seen_at_ - changed_at_ >= takeover_delay + extra;
+         seen_at_ - changed_at_ >= patience + extra;
 }
 
 void Standby::claim(const Office& desired) {

@@ -8,6 +8,7 @@
 #include "core/lifetime.h"
 #include "format/trigger_messages.h"
 #include "trigger/election/challenge.h"
+#include "trigger/election/exit_watch.h"
 #include "trigger/election/follower.h"
 #include "trigger/election/relay.h"
 #include "trigger/model/office.h"
@@ -18,8 +19,9 @@
 namespace pluck {
 
 /// A trigger node that does not lead. It follows the log, and raises the epoch when the leader's writes to
-/// etcd stop, or one names it as the successor. Reads and timers only decide when to try: the swap succeeds
-/// only if the value, head included, is still the one that the ledger was built for (T5, T6).
+/// etcd stop, its process has ended (exit_watch.h), or it names this one as the successor. Reads and timers
+/// only decide when to try: the swap succeeds only if the value, head included, is still the one that the
+/// ledger was built for (T5, T6).
 class Standby {
  public:
   struct Mandate {
@@ -31,7 +33,7 @@ class Standby {
     Office found;                      ///< As it stood before.
   };
 
-  explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});
+  Standby(const TriggerContext& context, Knock knock, bool was_deposed = false, Forbearance forbearance = {});
 
   /// With `goes_last` it lets the others come first in a takeover.
   Instant step(bool goes_last);
@@ -44,6 +46,9 @@ class Standby {
   std::optional<UnknownEnd> unknown_end() const { return etcd_answers_ ? unknown_end_ : std::nullopt; }
   void on_detour(Peer client, const Detour& detour);
   Relay& relay() { return relay_; }
+  /// A connection to that trigger node has closed.
+  void on_close(const Node& colleague);
+  const ExitWatch& exit_watch() const { return exit_watch_; }
 
   /// Whether it follows a leader, and could take over at once.
   bool is_ready() const;
@@ -58,6 +63,7 @@ class Standby {
   TriggerStatus status() const;
 
  private:
+  Instant call_etcd_if_due();
   void observe(const Register::Reply& reply);
   RunClock::Handover run_clock_after(const PageHeader& head) const;
   bool another_leads() const;
@@ -83,6 +89,7 @@ class Standby {
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   Relay relay_;
   Challenge challenge_;
+  ExitWatch exit_watch_;
   Forbearance forbearance_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.

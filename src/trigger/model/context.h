@@ -38,6 +38,7 @@ struct TriggerContext {
   /// The standby to which a leader is to hand over, once there is one.
   const std::optional<uint32_t>& successor = no_successor;
   const Chronicle* chronicle = nullptr;
+  uint64_t free_memory = 0;  ///< Of its host, when the node started.
 
   void tell(Occurrence occurrence) const {
     if (chronicle != nullptr) {

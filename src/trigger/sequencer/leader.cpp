@@ -5,6 +5,7 @@
 #include "format/own_refusals_message.h"
 #include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
+#include "trigger/model/lead_timers.h"
 #include "trigger/model/prefetch.h"
 
 namespace pluck {
@@ -14,7 +15,7 @@ constexpr Duration review_interval = 5ms;
 /// How long a new leader's clients wait for a readout node to tell it the time.
 constexpr Duration clock_patience = 250ms;
 /// A leader that has been held up for so long that it could have been replaced was no leader meanwhile.
-constexpr Duration longest_hold_up = 600ms;
+constexpr Duration longest_hold_up = takeover_delay;
 /// A leader that etcd has not confirmed for longer than an election takes no longer says that it leads.
 constexpr Duration longest_election = 2s;
 constexpr Duration longest_unlogged_ripening = 150ms;

@@ -1,17 +1,15 @@
 #include "trigger/sequencer/admission/admission.h"
 
-#include "core/limit.h"
+#include "trigger/sequencer/admission/unsaved_bound.h"
 
 namespace pluck {
 namespace {
 
-/// Only named scenarios shrink it, since it decides what is refused.
-constexpr Limit unsaved_limit{"unsaved triggers", 1U << 20, 1U << 20};
 /// A record's list of packs has to fit a page.
 constexpr uint64_t max_record_bytes = uint64_t{256} << 30;
 
-int64_t max_unsaved() {
-  return static_cast<int64_t>(unsaved_limit());
+int64_t max_unsaved(const TriggerContext& context) {
+  return most_unsaved(context.config, context.self, context.free_memory);
 }
 
 Refusal busy(std::string detail) {
@@ -47,7 +45,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards
     shares_.push_back({.type = type,
                        .wait = Duration{part_of(config.max_wait.count(), share)},
                        .hold_samples = part_of(hold_samples_, share),
-                       .max_triggers = part_of(max_unsaved(), share),
+                       .max_triggers = part_of(max_unsaved(context), share),
                        .max_windows = part_of(max_claimed_windows, share)});
   }
 }
@@ -126,7 +124,7 @@ std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
     return DeadCause::storage;
   }
   const bool is_spared = asker.is_modest && any_takes_modest_;
-  const int64_t most = shares_[0].max_triggers + (is_spared ? max_unsaved() / 16 : 0);
+  const int64_t most = shares_[0].max_triggers + (is_spared ? max_unsaved(context_) / 16 : 0);
   const bool common_is_full = (all_are_full_ && !is_spared) || shares_[0].triggers >= most;
   if (is_stalled_ || log_.is_full() || (common_is_full && !has_own_room(asker.share))) {
     return DeadCause::backlog;
