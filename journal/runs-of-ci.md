@@ -1,6 +1,6 @@
 # Full runs of CI
 
-One row for each full `.ci/run`, whether it passed or not. Runs of single stages do not count.
+One row for each full `.ci/run`, whether it passed or not. Runs of single stages do not count. [The structure of the tests](the-structure-of-the-tests.md) says what was done about the failures.
 
 | Commit | Caches | Minutes | Failures | Cause |
 |---|---|---|---|---|
