@@ -1,6 +1,6 @@
 # A trigger that has a number but was not yet told `accepted` loses samples in a stall
 
-Status: open
+Status: fixed
 
 **Found by** the project's own check of its promises, and reproduced by a model that wrote none of the code, checking a record of clients' requests.
 
@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** A trigger gets its number in the log before its claim reaches the readout node, and a numbered trigger cannot be refused. No claim could reach the node in time. The manual promises samples only from `accepted` on, but nothing bounds the wait for that.
 
-**Fix.** Tried, and not kept. A number counts only once its page is committed, so the attempt held each page back until every readout node had acknowledged its claims, and sent each claim at the next review. A leader whose page had waited for half the buffer stepped down, which drops the numbers, so that the client's retry was judged afresh. One run of each, with two modules on a node each and a buffer of 3 s:
+**Fix.** Such a trigger gets its record with gaps, and never hears `accepted`. Admission refuses what a lagging claim would not reach. [What `accepted` may promise](../what-accepted-may-promise.md) has both.
+Its samples are still lost, as are those of any decision that comes in so long a stall.
+
+**An earlier attempt** was not kept. A number counts only once its page is committed, so the attempt held each page back until every readout node had acknowledged its claims, and sent each claim at the next review. A leader whose page had waited for half the buffer stepped down, which drops the numbers, so that the client's retry was judged afresh. One run of each, with two modules on a node each and a buffer of 3 s:
 
 | | As it is | With the attempt |
 |---|---|---|
@@ -32,5 +35,5 @@ A restarted process does so around its start. So a window is kept if it lies wit
 
 **Cost.** Each Keep has about 9 bytes more. A node that hears no leader for most of the buffer's length copies up to a hold of samples, once.
 
-**Test.** `test_accepted_means_that_the_samples_are_kept.py` has one outage of the switch, which failed before, and an expected failure for a window beyond the hold's reach.
+**Test.** `test_accepted_means_that_the_samples_are_kept.py` has one outage of the switch, which failed before, and one for a window beyond the hold's reach, which was expected to fail. The scenarios `ClaimsThatCameLate` and `LaggingClaims` are of the fix, and no checker excuses the bug any more.
 `test_unkept_samples.py` has the frozen trigger nodes, and asserted the loss before. The scenarios `UnheardClaims` are new.

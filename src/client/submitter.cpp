@@ -204,7 +204,9 @@ void Submitter::on_answers(const Answers& answers) {
   }
   for (const SavedAnswer& answer : answers.saved) {
     if (Slot* slot = find(answer.tag)) {
-      accept(*slot, answer.trigger);
+      if (answer.complete || slot->decision.dump) {
+        accept(*slot, answer.trigger);
+      }
       finish(*slot, {saved, slot->tag, slot->decision, answer.trigger, answer.complete});
     }
   }

@@ -11,9 +11,9 @@
 
 namespace pluck {
 
-/// Each decision gets `accepted` and then `saved`, or else `refused`, each exactly once. If its owner gives
-/// up first, or the log has lost what became of it, it ends in `unknown`. The references are valid only
-/// during the callback.
+/// Each decision gets `accepted` and then `saved`, or else `refused`, each exactly once. `accepted` says
+/// that its samples are kept, so a record with gaps may get only `saved`. If its owner gives up first, or the
+/// log has lost what became of it, it ends in `unknown`. The references are valid only during the callback.
 struct DecisionEvent {
   enum class Kind : uint8_t { accepted, saved, refused, unknown };
   Kind kind = Kind::unknown;

@@ -165,6 +165,12 @@ struct Kept {
 
   Since<5> version_5;
   bool has_shut_rings = false;  ///< They give no samples until Keep::heard names them.
+
+  Since<6> version_6;
+  /// Keep::through of the claims in force, which have arrived whether or not they are acknowledged yet.
+  std::optional<TriggerId> in_force;
+  /// At least those of them that a link had overwritten by then. They are in each answer until they end.
+  std::vector<ModuleRanges> gone;
 };
 
 }  // namespace pluck

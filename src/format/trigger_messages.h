@@ -116,7 +116,8 @@ struct AcceptedAnswer {
   uint64_t tag = 0;
   TriggerId trigger;
 };
-/// Final, and implies acceptance: a trigger that is saved quickly gets no AcceptedAnswer.
+/// Final. For a complete record or a dump it implies acceptance, so one that is saved quickly gets no
+/// AcceptedAnswer. Any other has had one if its samples were kept.
 struct SavedAnswer {
   uint64_t tag = 0;
   TriggerId trigger;

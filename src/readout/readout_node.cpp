@@ -5,6 +5,7 @@
 #include "dump/dump_host.h"
 #include "format/echo_message.h"
 #include "readout/fetch_server.h"
+#include "readout/gone_frames.h"
 #include "readout/hold_check.h"
 #include "readout/keep_assembler.h"
 #include "readout/link_losses.h"
@@ -39,6 +40,7 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
+        gone_(config, links_.modules()),
         passes_(rings, ring_memory, holds, hold_memory, links_.all()),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), claims_, passes_, world.now()),
         server_(world, config, links_, passes_, rings.pace.in(ring_memory).front()),
@@ -117,6 +119,8 @@ class ReadoutNode final : public Machine {
       return false;
     }
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
+    kept.in_force = claims_.keep().epoch == kept.epoch ? claims_.keep().through : TriggerId{};
+    kept.gone = gone_.among(claims_.keep().claims);
     add_progress(kept);
     reuse_mark_.update(links_.all(), world_.now(), kept.clock);
     passes_.describe(kept);
@@ -348,6 +352,7 @@ class ReadoutNode final : public Machine {
   Claims claims_;
   KeepAssembler assembler_;
   Rescuer rescuer_;
+  GoneFrames gone_;
   Passes passes_;
   ReuseMark reuse_mark_;
   FetchServer server_;

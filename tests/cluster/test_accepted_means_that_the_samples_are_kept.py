@@ -1,15 +1,15 @@
-"""A timely decision gets a complete record or a refusal, however long the rest of the system stalls."""
+"""A decision that hears `accepted` gets a complete record, however long the rest of the system stalls."""
 
 from checker.detector import MS, SECOND, Detector
+from checker.history import overwritten_and_never_accepted
 from checker.records import gaps
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import now, sleep_until
 
 
-def lacks_after_an_outage_of_the_switch(running, ahead, **options):
-    """The gaps of a window so far ahead, which was sent just after the readout host's port had failed."""
+def after_an_outage_of_the_switch(running, ahead, **options):
+    """The outcome and gaps of a window so far ahead, sent just after the readout host's port had failed."""
     cluster = running(detector=Detector(modules=2, buffer_s=3), hosts=THREE_SERVERS, isolated=True, **options)
     network, client = cluster.network, cluster.client()
     client.feed(window("connect", now(), now() + MS))
@@ -23,15 +23,23 @@ def lacks_after_an_outage_of_the_switch(running, ahead, **options):
     sleep_until(begin + 2 * cluster.detector.buffer_ns)
     network.heal()
     outcome = client.finish()[1]
-    return gaps(cluster.record(outcome)) if outcome.result == "saved" else []
+    return outcome, gaps(cluster.record(outcome)) if outcome.result == "saved" else []
 
 
 def test_a_decision_just_before_an_outage_of_the_switch_is_complete_or_refused(running):
-    assert not lacks_after_an_outage_of_the_switch(running, SECOND)
+    _, lacking = after_an_outage_of_the_switch(running, SECOND)
+    assert not lacking
 
 
-@open_bug(112, "a trigger is numbered before its claim has arrived")
-def test_so_is_one_that_lies_further_from_the_last_than_the_hold_reaches(running):
-    lacking = lacks_after_an_outage_of_the_switch(running, 3 * SECOND, settings={"detector.hold_s": 1})
-    with known_bug():
-        assert not lacking
+def test_one_that_lies_further_from_the_last_than_the_hold_reaches_is_never_called_accepted(running):
+    outcome, lacking = after_an_outage_of_the_switch(running, 3 * SECOND, settings={"detector.hold_s": 1})
+    assert not (outcome.is_promised and lacking)
+
+
+def test_nor_is_a_window_that_begins_before_the_rings_or_its_retry(running):
+    cluster = running(detector=Detector(buffer_s=1), settings={"detector.hold_s": 5})
+    begin = now()
+    line = window("late", begin, begin + 4 * SECOND, send=begin + 3 * SECOND)
+    for outcome in (*cluster.submit(line), *cluster.submit(line)):
+        assert [event["event"] for event in outcome.events] == ["saved"]
+    cluster.check(may_miss=overwritten_and_never_accepted)

@@ -7,7 +7,7 @@ import json
 import pytest
 
 from checker.detector import SECOND, Detector
-from checker.history import History, Reading, Run, check_history, overwritten_before_accepted
+from checker.history import History, Reading, Run, check_history, overwritten_and_never_accepted
 from checker.records import Gap, header
 from checker.timing import (
     DeadTime,
@@ -237,13 +237,26 @@ def test_a_listed_gap_passes_where_the_fault_allows_it():
     check_history(story_with_a_gap("link_gap").history(), refusals=("busy",), may_miss=any_gap)
 
 
-@pytest.mark.parametrize("may_miss", [overwritten_before_accepted, any_gap])
-@pytest.mark.parametrize("first_s, retry_s, broken", [(11, 11, []), (9, 11, ["no-gap"]), (11, 9, ["no-gap"])])
-def test_no_fault_excuses_overwriting_what_a_client_was_promised(may_miss, first_s, retry_s, broken):
+@pytest.mark.parametrize("may_miss", [overwritten_and_never_accepted, any_gap])
+@pytest.mark.parametrize(
+    "first_s, retry_s, promised, broken",
+    [
+        (11, 11, None, []),
+        (9, 11, None, ["no-gap"]),
+        (11, 9, None, ["no-gap"]),
+        (11, 11, "first", ["no-gap"]),
+        (11, 11, "retry", ["no-gap"]),
+    ],
+)
+def test_no_fault_excuses_overwriting_what_a_client_was_promised(
+    may_miss, first_s, retry_s, promised, broken
+):
     story = story_with_a_gap("overwritten")
-    for events, second in (story.events[:2], first_s), (story.retry_events, retry_s):
-        for event in events:
+    for name, events, second in ("first", story.events, first_s), ("retry", story.retry_events, retry_s):
+        for event in events[:2]:
             event["at"] = moment(second)
+        if name != promised:
+            events.pop(0)
     with Findings().collecting() as findings:
         check_history(story.history(), refusals=("busy",), may_miss=may_miss)
     assert [kind.split()[0] for kind, _ in findings.grouped()] == broken
@@ -316,7 +329,7 @@ def test_a_node_is_given_up_only_in_an_outage_as_long_as_the_buffer(
 @pytest.mark.parametrize(
     "reason, accepted_s, outage, allowed",
     [
-        ("overwritten", 11, None, True),
+        ("overwritten", 11, None, False),
         ("overwritten", 9, None, False),
         ("overwritten", 9, ("readout", range(4), 8, 12), False),
         ("overwritten", 9, ("readout", range(3), 8, 12), False),
@@ -349,6 +362,12 @@ def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed
     outages = [Outage(*outage[:2], moment(outage[2]), moment(outage[3]))] if outage else []
     heard = Heard(moment(0), moment(accepted_s), moment(15))
     assert Excuses(DETECTOR, outages, []).allow(Gap(3, FIRST, 10, reason), heard) == allowed
+
+
+@pytest.mark.parametrize("saved_s, allowed", [(11, True), (9, False)])
+def test_a_trigger_that_was_never_accepted_may_lack_what_has_left_the_buffer(saved_s, allowed):
+    heard = Heard(moment(0), moment(saved_s), moment(saved_s), is_unpromised=True)
+    assert Excuses(DETECTOR, [], []).allow(Gap(3, FIRST, 10, "overwritten"), heard) == allowed
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from checker.detector import SECOND
-from checker.history import no_gap, overwritten_before_accepted
+from checker.history import no_gap, overwritten_and_never_accepted
 from checker.timing import Outage, not_taken_in
 from harness import blobs
 from harness.client import decision
@@ -80,7 +80,7 @@ def test_all_runs_come_back_from_the_storage_disks_alone(cluster, disk, storage_
         lose()
         recover()
         load.run_for(1)
-    cluster.check(refusals=["busy", "too_late"], may_miss=overwritten_before_accepted)
+    cluster.check(refusals=["busy", "too_late"], may_miss=overwritten_and_never_accepted)
     assert cluster.start_run() == 3
 
 

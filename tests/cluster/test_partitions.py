@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from checker.history import overwritten_before_accepted
+from checker.history import overwritten_and_never_accepted
 from harness.layout import HOST_FOR_EACH_NODE, THREE_SERVERS
 from harness.network import CLIENTS
 
@@ -107,4 +107,4 @@ def test_every_host_is_alone_and_then_they_meet_again(running):
         time.sleep(5)
         cluster.network.heal()
         load.run_for(2)
-    cluster.check(refusals=["busy", "too_late"], may_miss=overwritten_before_accepted)
+    cluster.check(refusals=["busy", "too_late"], may_miss=overwritten_and_never_accepted)

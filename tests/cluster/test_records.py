@@ -3,7 +3,7 @@
 import pytest
 
 from checker.detector import MS, SECOND, Detector
-from checker.history import overwritten_before_accepted
+from checker.history import overwritten_and_never_accepted
 from checker.records import gaps
 from harness.client import decision, window
 from harness.waiting import now, sleep_until
@@ -114,7 +114,7 @@ def test_a_window_across_the_oldest_sample(running):
         assert gap.first * PERIOD < start + PERIOD
         assert gap.end * PERIOD <= outcome.events[0]["at"] - cluster.detector.buffer_ns + PERIOD
     assert cluster.results(window("all too old", start, start + SECOND)) == ["too_late"]
-    cluster.check(refusals=["too_late"], may_miss=overwritten_before_accepted)
+    cluster.check(refusals=["too_late"], may_miss=overwritten_and_never_accepted)
 
 
 def test_a_silent_link_is_named_alone_and_its_record_closes_in_time(running):

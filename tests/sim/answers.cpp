@@ -31,7 +31,11 @@ void AnswerChecker::check_acceptance(const Attempt& attempt) {
                          name)) {
     return;
   }
-  ledger_.note_announced(*attempt.trigger);
+  if (attempt.is_accepted) {
+    ledger_.note_announced(*attempt.trigger);
+  }
+  findings_.require(attempt.is_accepted || (attempt.complete == false && !attempt.decision.dump), "answers",
+                    "{} is said to be saved as {}, and was never called accepted", key, name);
   if (allows_holes_ && attempt.complete == false && logged->saved_at && logged->missing.empty()) {
     said_damaged_.emplace(*attempt.trigger, loop_.elapsed());
   } else if (attempt.complete) {

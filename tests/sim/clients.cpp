@@ -74,6 +74,7 @@ void Sender::note(const DecisionEvent& event) {
     loop.trace("{} hears that {} is unknown", name, event.decision.key);
   } else if (event.kind == DecisionEvent::Kind::accepted) {
     attempt.trigger = event.trigger;
+    attempt.is_accepted = true;
     loop.trace("{} hears {} accepted as {}", name, event.decision.key, name_of(event.trigger));
   } else {
     attempt.trigger = event.trigger;

@@ -23,6 +23,7 @@ struct Attempt {
   Duration sent_at{};
   Duration heard_at{};  ///< Of the latest answer.
   std::optional<TriggerId> trigger;
+  bool is_accepted = false;      ///< Whether it has heard just that.
   std::optional<bool> complete;  ///< Set once it is saved.
   std::optional<RefusalReason> refusal;
   std::string refusal_detail;

@@ -110,10 +110,10 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     return false;
   }
   if (gap.reason == GapReason::readout_unreachable) {
-    const Duration announced_at = trigger.announced_at.value_or(saved_at);
+    const std::optional<Duration> announced_at = trigger.announced_at;
     return std::ranges::any_of(readout.unreachable.ranges, [&](Range<Duration> outage) {
       // A dump is called `accepted` without the nodes that were given up before they had its order.
-      const bool is_promised = announced_at < (is_dump ? outage.begin + config_.buffer : saved_at);
+      const bool is_promised = announced_at && (!is_dump || *announced_at < outage.begin + config_.buffer);
       return outage.overlaps(life) && saved_at - outage.begin >= config_.buffer &&
              outage.size() >= config_.buffer && (!is_promised || is_written_off(trigger, gap.link, life));
     });
@@ -135,9 +135,16 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
+    // `accepted` promises all of a trigger's samples, by claims that are younger than its decision. Only
+    // their loss excuses anything.
+    const bool is_promised = trigger.announced_at && !is_dump;
+    const Duration claimed = is_promised ? trigger.submitted_at : claimed_by;
     const Duration kept_from =
-        has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, trigger);
-    explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
+        has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed, trigger);
+    if (!is_promised || kept_from > claimed) {
+      explained.add(
+          {taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
+    }
   }
   if (gap.reason == GapReason::overwritten && is_dump) {
     explained.add(unwritable(readout, claimed_by, saved_at));

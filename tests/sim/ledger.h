@@ -21,7 +21,7 @@ struct LoggedTrigger {
   Accepted accepted;
   Duration submitted_at{};  ///< By the first attempt.
   Duration accepted_at{};
-  std::optional<Duration> announced_at;  ///< When a client first heard of it.
+  std::optional<Duration> announced_at;  ///< When a client first heard `accepted`.
   std::optional<Duration> written_at;    ///< When the log first said that a dump has a first copy.
   std::optional<Duration> saved_at;
   std::optional<PageNumber> saved_in;

@@ -115,6 +115,9 @@ bool RefusalChecker::may_be_busy(const Attempt& attempt) const {
   if (why.ends_with("readout backlog")) {
     return work_.fills_a_hold(attempt) || is_behind();
   }
+  if (why.ends_with("before they are claimed")) {
+    return readout_troubles_.overlaps(life_of(attempt)) || leader_troubles_.overlaps(life_of(attempt));
+  }
   if (why == "client backlog") {
     return work_.is_flood(attempt);
   }

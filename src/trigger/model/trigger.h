@@ -25,6 +25,7 @@ struct Trigger {
   ShardSet unjoined;          ///< Those that owe it a piece of its record.
   bool complete = true;       ///< Until its record says otherwise.
   bool is_announced = false;  ///< Whether its clients have been told `accepted`.
+  bool is_unkept = false;     ///< Its record or interim record lacks samples that no node kept for it.
   absl::InlinedVector<Waiter, 1> waiters;
   uint32_t join_slot = 0;  ///< In the PieceJoin, while only some shards have given their piece.
 

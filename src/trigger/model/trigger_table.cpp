@@ -46,6 +46,7 @@ void TriggerTable::erase(TriggerId id) {
   trigger->packs_since = never;
   trigger->complete = true;
   trigger->is_announced = false;
+  trigger->is_unkept = false;
   Shortcut& shortcut = shortcuts_[id.value / block_size % shortcut_count];
   if (shortcut.block->present.reset(id.value % block_size).any()) {
     return;

@@ -176,7 +176,7 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
     waiters.pop_back();
   }
   waiters.push_back(waiter);
-  if (trigger->is_announced) {
+  if (trigger->is_announced && !trigger->is_unkept) {
     sessions_.tell_accepted(waiter, known.trigger);
   }
 }
@@ -265,6 +265,9 @@ void Leader::release_saved() {
     }
     for_each_prefetched(saved, [&](const Trigger& trigger) {
       for (const Waiter waiter : trigger.waiters) {
+        if (!trigger.complete && !trigger.is_announced && !trigger.is_unkept) {
+          sessions_.tell_accepted(waiter, trigger.id);
+        }
         sessions_.tell_saved(waiter, trigger.id, trigger.complete);
       }
       keys_.mark_saved(trigger.decision, trigger.complete);
@@ -280,10 +283,11 @@ void Leader::release_saved() {
 }
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
-/// trigger whose record has gaps and awaits its commit gets both events at once.
+/// trigger whose record has gaps and awaits its commit gets it with `saved`, if its samples were kept.
 void Leader::announce_if_due(Trigger& trigger) {
   announced_ = std::min(announced_, promises_.last_acceptable());
-  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete && !trigger.is_announced) {
+  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete && !trigger.is_unkept &&
+      !trigger.is_announced) {
     trigger.is_announced = true;
     for (const Waiter waiter : trigger.waiters) {
       sessions_.tell_accepted(waiter, trigger.id);

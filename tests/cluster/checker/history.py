@@ -73,7 +73,7 @@ def no_gap(record, gap):
     return False
 
 
-def overwritten_before_accepted(record, gap):
+def overwritten_and_never_accepted(record, gap):
     """For a stall that delays the claims. check_history() itself allows no other `overwritten`."""
     return gap.reason == "overwritten"
 
@@ -81,13 +81,14 @@ def overwritten_before_accepted(record, gap):
 def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
     """`refusals` are the reasons that the scenario can cause, and `may_miss` says which gaps it can.
 
-    Unless it `loses_rings`, no sample may be `overwritten` that was in the buffer at its first `accepted`.
+    Unless it `loses_rings`, no sample may be `overwritten` if any client heard `accepted` of its trigger,
+    nor if it was in the buffer at the first answer.
     """
     heard = history.outcomes()
     valid = [outcome for outcome in heard if outcome.decision]
     first_accepted = _check_retries(valid)
     if not loses_rings:
-        may_miss = _keeping_what_was_claimed(may_miss, first_accepted, history.detector)
+        may_miss = _keeping_what_was_claimed(may_miss, valid, first_accepted, history.detector)
     for number, run in history.runs.items():
         _check_run(number, run, history.detector, may_miss, first_accepted)
     records = history.records()
@@ -126,7 +127,7 @@ def _met_an_overload(refused, history):
 
 
 def _check_retries(valid):
-    """Returns, for each key and time, the outcome that was the first to hear `accepted`."""
+    """Returns, for each key and time, the outcome that was the first to hear its number."""
     first_accepted = {}
     for outcome in sorted((o for o in valid if o.trigger), key=lambda o: o.events[0]["at"]):
         first = first_accepted.setdefault(outcome.decision.identity, outcome)
@@ -159,10 +160,15 @@ def _check_reason(outcome, first_accepted, detector):
         require(False, "reason" if differs else "retry", accepted, outcome)
 
 
-def _keeping_what_was_claimed(may_miss, first_accepted, detector):
+def _keeping_what_was_claimed(may_miss, valid, first_accepted, detector):
+    promised = {outcome.decision.identity for outcome in valid if outcome.is_promised}
+
     def may_miss_unclaimed(record, gap):
-        accepted = first_accepted.get((record["key"], record["t"]))
-        was_claimed = accepted and not had_left_the_buffer(gap, accepted.events[0]["at"], detector)
+        identity = record["key"], record["t"]
+        first = first_accepted.get(identity)
+        was_claimed = identity in promised or (
+            first and not had_left_the_buffer(gap, first.events[0]["at"], detector)
+        )
         return not (was_claimed and gap.reason == "overwritten") and may_miss(record, gap)
 
     return may_miss_unclaimed

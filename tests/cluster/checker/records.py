@@ -33,9 +33,9 @@ def gaps(record):
     ]
 
 
-def had_left_the_buffer(gap, accepted_at, detector):
-    """Whether all of its samples were older than the buffer when a client first heard `accepted`."""
-    return (gap.end - 1) * detector.sample_period_ns + detector.buffer_ns <= accepted_at
+def had_left_the_buffer(gap, answered_at, detector):
+    """Whether all of its samples were older than the buffer when a client first heard of their trigger."""
+    return (gap.end - 1) * detector.sample_period_ns + detector.buffer_ns <= answered_at
 
 
 def check_gaps(record, may_miss, accepted_at):

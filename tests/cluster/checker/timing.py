@@ -45,8 +45,9 @@ class Heard(NamedTuple):
     """When a trigger's decision was first sent, and when a client first heard each event."""
 
     sent: int
-    accepted: int
+    accepted: int  # or else `saved`
     saved: int
+    is_unpromised: bool = False  # No client heard `accepted`.
 
 
 class _Loss(NamedTuple):
@@ -56,6 +57,7 @@ class _Loss(NamedTuple):
     sent: int
     accepted: int
     saved: int
+    is_unpromised: bool
 
 
 @dataclass
@@ -71,7 +73,8 @@ class Excuses:
     def allow(self, gap, heard):
         period = self.detector.sample_period_ns
         loss = _Loss(gap.link, gap.first * period, (gap.end - 1) * period, *heard)
-        if gap.reason == "overwritten" and had_left_the_buffer(gap, heard.accepted, self.detector):
+        is_late = heard.is_unpromised and had_left_the_buffer(gap, heard.accepted, self.detector)
+        if gap.reason == "overwritten" and is_late:
             return True
         rules = self._RULES.get(gap.reason, {})
         return any(

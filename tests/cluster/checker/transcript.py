@@ -43,9 +43,14 @@ class Outcome:
 
     @property
     def trigger(self):
-        """(run, trigger), if it was accepted."""
+        """(run, trigger), if it got a number."""
         first = self.events[0]
-        return (first["run"], first["trigger"]) if first["event"] == "accepted" else None
+        return (first["run"], first["trigger"]) if first["event"] in ("accepted", "saved") else None
+
+    @property
+    def is_promised(self):
+        """Whether it heard `accepted`, so that its samples must be kept."""
+        return self.events[0]["event"] == "accepted"
 
     @property
     def wait(self):
@@ -89,6 +94,8 @@ def parse_event(text):
 
 def _check_answer(outcome, text, may_time_out):
     allowed = [["accepted", "saved"], ["refused"]]
+    if outcome.events and outcome.last.get("complete") is False:
+        allowed += [["saved"]]
     if may_time_out:
         allowed += [["unknown"], ["accepted", "unknown"]]
     require([event["event"] for event in outcome.events] in allowed, "answer", outcome.events, text)

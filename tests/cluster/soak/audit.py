@@ -80,7 +80,7 @@ class Audit:
     def _heard(self, number: int) -> Heard:
         answer = self.answers[number]
         events = (self.traffic.origin + ms * MS for ms in (answer.heard_ms, answer.saved_ms))
-        return Heard(self.traffic.send_time(number), *events)
+        return Heard(self.traffic.send_time(number), *events, answer.is_unpromised)
 
     def _objects(self, *arguments: object) -> Iterator[dict]:
         process = self.cluster.spawn(*arguments, "--json", stdout=subprocess.PIPE)
@@ -192,7 +192,7 @@ def check_witnesses(
     outcomes = history.outcomes()
     heard: dict[tuple[int, int], Heard] = {}
     for outcome in filter(lambda o: o.trigger, outcomes):
-        times = Heard(outcome.sent, outcome.events[0]["at"], outcome.last["at"])
+        times = Heard(outcome.sent, outcome.events[0]["at"], outcome.last["at"], not outcome.is_promised)
         heard[outcome.trigger] = Heard(*map(min, times, heard.get(outcome.trigger, times)))
 
     def may_miss(record: dict, gap: Gap) -> bool:

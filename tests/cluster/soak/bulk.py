@@ -115,12 +115,13 @@ class Answer(NamedTuple):
     trigger: int
     heard_ms: int  # when it was accepted or refused, after the origin
     saved_ms: int = 0
+    is_unpromised: bool = False  # It was saved, and never called accepted.
 
 
 class Answers:
     """What the client heard, by the decision's number."""
 
-    FORMAT = struct.Struct("<BHIII")
+    FORMAT = struct.Struct("<BHIII?")
 
     def __init__(self, path: Path, count: int) -> None:
         with open(path, "a+b") as file:
@@ -207,6 +208,8 @@ def _feed(traffic: Traffic, pipe: IO[bytes]) -> None:
 def _next_answer(answer: Answer, event: dict, origin: int) -> Answer:
     kind, heard_ms = event["event"], _ms_after(origin, event["at"])
     require(event["key"] == f"{KEY_PREFIX}{event['line'] - 1}", "answer", event)
+    if kind == "saved" and not event["complete"] and STATES[answer.state] == "unanswered":
+        return Answer(STATES.index("incomplete"), event["run"], event["trigger"], heard_ms, heard_ms, True)
     require(
         STATES[answer.state] == ("accepted" if kind == "saved" else "unanswered"), "answer", answer, event
     )

@@ -358,7 +358,7 @@ TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
   EXPECT_THAT(gaps_of(answered(promised, 60s)), IsEmpty());
 }
 
-TEST_P(AbsentReadouts, HaveNoHoldForATriggerThatWasTakenJustBeforeTheyReturnToAStall) {
+TEST_P(AbsentReadouts, PromiseNothingToATriggerForWhichTheyHaveNoHoldWhenTheyReturn) {
   Config config = small_config();
   config.hold = 1s;
   Trial& trial = begin(config);
@@ -368,8 +368,7 @@ TEST_P(AbsentReadouts, HaveNoHoldForATriggerThatWasTakenJustBeforeTheyReturnToAS
   trial.run_for(100ms);
   trial.faults.heal();
   knock_out_all(Role::builder, 10s);
-  const bool lacks_samples = answered(second, 60s).complete == false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_samples) << "bug 1007: the hold was full", "bug 1007");
+  EXPECT_EQ(answered(second, 60s).complete, second.is_accepted);
   EXPECT_THAT(gaps_of(promised), IsEmpty());
 }
 

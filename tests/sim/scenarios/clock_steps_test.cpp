@@ -31,8 +31,9 @@ TEST_P(Scenario, AnUnsavedTriggerNeverGetsSamplesThatWereTakenAfterItsHostWentBa
     trial.faults.crash(builder, 20400ms);
   }
   // Part of it has been overwritten, so a complete record could only come from the second pass.
-  const Attempt& stalled = accepted(trial.submit(decision(module(0), -trial.config.buffer + 300ms, 1500ms)));
+  const Attempt& stalled = trial.submit(decision(module(0), -trial.config.buffer + 300ms, 1500ms));
   trial.run_for(5s);
+  ASSERT_NE(trial.ledger.find(stalled.decision), nullptr);
   set_back_readout_host(trial, 22s);
   EXPECT_EQ(answered(stalled, 25s).complete, false);
   trial.run_for(trial.config.link_wait + 3s);

@@ -32,12 +32,16 @@ class Excuses : public Scenario {
     trial.faults.jump_clock(trial.node(Role::readout, 0).host, offset, 5s);
     trial.run_for(6s);
   }
-  bool is_excused(const MadeUpGap& gap, bool in_dump = false) const {
+  /// For a trigger of which no client heard `accepted`.
+  bool may_be_overwritten(Duration taken, Duration saved) const {
+    return is_excused({overwritten, taken, saved, saved}, false, false);
+  }
+  bool is_excused(const MadeUpGap& gap, bool in_dump = false, bool is_announced = true) const {
     const DetectorTime origin = trial_->loop.clock() - trial_->loop.elapsed();
     const SampleIndex first = trial_->config.detector.sample_from(origin + gap.taken);
     LoggedTrigger trigger{.submitted_at = gap.announced - 1s,
                           .accepted_at = gap.announced,
-                          .announced_at = gap.announced,
+                          .announced_at = is_announced ? std::optional(gap.announced) : std::nullopt,
                           .saved_at = gap.saved};
     trigger.accepted.decision.dump = in_dump;
     return trial_->gaps.is_excused(
@@ -53,7 +57,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Excuses, testing::Values(1), testing::PrintToStr
 TEST_P(Excuses, ALeapAheadCostsTheTimesThatItSkipsAndNothingThatWasClaimed) {
   jump_for_5s(8s);
   EXPECT_TRUE(is_excused({link_gap, 12s, 12s, 13s}));
-  EXPECT_TRUE(is_excused({overwritten, 9500ms, 11s, 12s}));
+  EXPECT_TRUE(may_be_overwritten(9500ms, 11s));
   EXPECT_FALSE(is_excused({overwritten, 9500ms, 9600ms, 12s}));
   EXPECT_FALSE(is_excused({link_gap, 30s, 30s, 31s}));
   EXPECT_FALSE(is_excused({overwritten, 30s, 31s, 40s}));
@@ -68,8 +72,8 @@ TEST_P(Excuses, ASmallLeadCostsNothingOnceItsNodeKnowsIt) {
     trial.submit({.key = "steady", .t = trial.loop.clock(), .before = 1ms, .selector = AllModules{}});
     trial.run_for(200ms);
   }
-  EXPECT_TRUE(is_excused({overwritten, 10500ms - buffer, 10200ms, 10400ms}));
-  EXPECT_FALSE(is_excused({overwritten, 13300ms - buffer, 13s, 13200ms}));
+  EXPECT_TRUE(may_be_overwritten(10500ms - buffer, 10200ms));
+  EXPECT_FALSE(may_be_overwritten(13300ms - buffer, 13s));
 }
 
 TEST_P(Excuses, AShortStepBackCostsOnlyTheGapBetweenThePasses) {
@@ -153,7 +157,9 @@ TEST_P(Excuses, NewRingsCostOneSampleOfAModuleOnlyJustAfterAVeryShortReboot) {
 TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
   Trial& trial = begin_until_the_fault();
   trial.faults.crash(trial.node(Role::readout, 0), 1500ms);
-  EXPECT_TRUE(is_excused({overwritten, 9s, 11600ms, 14s}));
+  EXPECT_TRUE(may_be_overwritten(9s, 11600ms));
+  EXPECT_FALSE(may_be_overwritten(9s, 10500ms));
+  EXPECT_FALSE(is_excused({overwritten, 9s, 11600ms, 14s}));
   EXPECT_FALSE(is_excused({overwritten, 9s, 9500ms, 14s}));
 }
 
@@ -177,7 +183,8 @@ TEST_P(Excuses, SilenceCostsNothingThatWasPromised) {
   Trial& trial = begin_until_the_fault();
   trial.faults.isolate(trial.node(Role::readout, 0).id, 10s);
   for (const bool in_dump : {false, true}) {
-    EXPECT_TRUE(is_excused({readout_unreachable, 11s, 15s, 15s}, in_dump));
+    EXPECT_TRUE(is_excused({readout_unreachable, 11s, 15s, 15s}, in_dump, false));
+    EXPECT_EQ(is_excused({readout_unreachable, 11s, 15s, 15s}, in_dump), in_dump);
     EXPECT_FALSE(is_excused({readout_unreachable, 11s, 9s, 15s}, in_dump));
   }
 }

@@ -33,6 +33,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards
       size_limit_(context.config.detector, shards.groups()),
       gauge_(context.world, shards.backlogs(), context.builders.nodes().size()),
       disks_(context, needs, job_interval(context.config, shards.groups())),
+      lag_(context.config, modules.readouts()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(shards.groups().size()) {
   const Config& config = context.config;
@@ -101,6 +102,13 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       return busy(fmt::format("module {}: readout backlog", module));
     }
   }
+  if (const Duration age = now - candidate.window.begin; !lag_.is_in_reach(age)) {
+    for (const ModuleId module : modules) {
+      if (!lag_.is_in_reach(age, module)) {
+        return busy(fmt::format("module {}: its samples would be gone before they are claimed", module));
+      }
+    }
+  }
   return std::nullopt;
 }
 
@@ -139,6 +147,7 @@ bool Admission::is_busy(ModuleId module, Asker asker) const {
   const int64_t margin = shares_[0].hold_samples / 20;
   const bool is_full = !needs_.all().fits(module, {}, shares_[0].hold_samples - margin - hold_taken(module));
   return departures_.is_closed(module) || class_is_full(module, asker) || node_is_full(module, share) ||
+         !lag_.is_in_reach(0ns, module) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20) &&
           !has_common_room(module, margin));
 }
@@ -211,6 +220,7 @@ double Admission::hold_used(ModuleId module, int64_t samples) const {
 
 void Admission::add(const Trigger& trigger) {
   count(trigger, 1);
+  lag_.note_numbered(trigger.id);
   disks_.add(trigger);
   if (size_limit_.is_large(trigger.samples, trigger.modules.size()) &&
       gauge_.time_for(trigger.new_bytes) > shares_[0].wait / 8) {
@@ -253,6 +263,7 @@ void Admission::review(bool is_throttling) {
   shards_.note_room(disks_.is_short(shards_.recent_doubts()));
   const Duration max_wait = context_.config.max_wait;
   gauge_.review();
+  lag_.review(context_.world.now(), log_.state().excluded);
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
@@ -317,7 +328,7 @@ std::vector<Inhibit> Admission::inhibits() const {
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
       if (is_busy(module, {share, false})) {
         inhibits.push_back({DeadCause::module, module, type});
-      } else if (shares_[share].turned_away.contains(module) ||
+      } else if (shares_[share].turned_away.contains(module) || lag_.shortens_buffer(module) ||
                  (any_takes_large && !group_of(module).takes_large && !has_own_room(share))) {
         inhibits.push_back({DeadCause::large_backlog, module, type});
       }

@@ -10,6 +10,7 @@
 #include "trigger/model/candidate.h"
 #include "trigger/model/job_limits.h"
 #include "trigger/sequencer/admission/backlog_gauge.h"
+#include "trigger/sequencer/admission/claim_lag.h"
 #include "trigger/sequencer/admission/disk_room.h"
 #include "trigger/sequencer/admission/needs.h"
 #include "trigger/sequencer/admission/scattered_backlog.h"
@@ -20,7 +21,7 @@ namespace pluck {
 
 /// Decides whether there is room for a trigger (A1). Its samples must fit its modules' hold areas and the
 /// disks, and the backlog ahead of it must clear within the configured wait. All three count bytes after
-/// sharing.
+/// sharing. And its claim must be able to arrive before its samples are overwritten.
 ///
 /// A burst may use the whole wait. Once it has run out, the backlog is held at a quarter of it until the
 /// overload is over, so that lasting overload gives short waits and a quick recovery. A group's normal
@@ -146,6 +147,7 @@ class Admission {
   SizeLimit size_limit_;
   BacklogGauge gauge_;
   DiskRoom disks_;
+  ClaimLag lag_;
   int64_t hold_samples_;
   std::vector<Share> shares_;
 

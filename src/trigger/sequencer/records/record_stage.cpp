@@ -26,6 +26,13 @@ void name_excluded(std::vector<Gap>& missing, const RangeSet<LinkId>& excluded) 
   }
 }
 
+/// Whether samples are missing that a claim in good time would have saved.
+bool has_unkept(const std::vector<Gap>& missing) {
+  return std::ranges::any_of(missing, [](const Gap& gap) {
+    return gap.reason == GapReason::overwritten || gap.reason == GapReason::readout_unreachable;
+  });
+}
+
 }  // namespace
 
 RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
@@ -251,11 +258,14 @@ void RecordStage::log_interim(const Trigger& trigger, const KeptPacks& packs, st
     missing = modules.gaps_for_repeats(trigger.modules, trigger.samples, *awaited);
     recorded_.add_passed(trigger, modules.readouts());
   }
+  unsaved_.find(trigger.id)->is_unkept = has_unkept(missing);
   log_.append_interim(trigger.id, packs, std::move(missing), awaited);
 }
 
 void RecordStage::note_inherited_interim(const Trigger& trigger) {
-  if (const Draft& draft = fetching_.at(trigger.id); draft.missing.empty() && !trigger.samples.empty()) {
+  const Draft& draft = fetching_.at(trigger.id);
+  unsaved_.find(trigger.id)->is_unkept = has_unkept(draft.missing);
+  if (draft.missing.empty() && !trigger.samples.empty()) {
     recorded_.add_interim(trigger, *draft.links);
   }
 }
@@ -270,6 +280,7 @@ void RecordStage::log(Draft&& draft) {
     draft.missing = sources_.readouts.modules().gaps_for_repeats(trigger.modules, trigger.samples);
   }
   trigger.complete = draft.missing.empty();
+  trigger.is_unkept = has_unkept(draft.missing);
   if (trigger.complete && !trigger.samples.empty()) {
     note_recorded(trigger);
   }

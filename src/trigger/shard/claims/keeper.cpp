@@ -195,6 +195,8 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
   const WorkVerdict work = deliveries_.judge(readout, world_.now());
   kept.through = work.failing_since ? TriggerId{} : kept.through;
   unsecured_.acknowledge(readout, kept.through);
+  gone_.on_kept(readout, kept);
+  kept.gone.clear();
   readouts_[readout].last = kept;
   ++readouts_[readout].answers;
   report.answers.push_back({readout, std::move(kept), answer->asked_at, work});
@@ -206,7 +208,9 @@ void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
     budget.spend(Budget::per_trigger);
     if (const auto found = entries_.find(*id); found != entries_.end()) {
       --awaited_sets_;
-      if (--found->second.unsecured == 0) {
+      Entry& entry = found->second;
+      entry.is_too_late = entry.is_too_late || gone_.has_any(entry.part.samples, entry.part.modules);
+      if (--entry.unsecured == 0 && !entry.is_too_late) {
         secured.push_back(*id);
       }
     }

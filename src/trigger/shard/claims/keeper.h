@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "trigger/model/shard_layout.h"
+#include "trigger/shard/claims/gone_samples.h"
 #include "trigger/shard/claims/readout_routes.h"
 #include "trigger/shard/claims/unsecured.h"
 #include "trigger/shard/dispatch/delivery_watch.h"
@@ -17,9 +18,10 @@ class Keeper {
  public:
   struct Entry {
     TriggerPart part;
-    int64_t new_samples = 0;  ///< From ClaimBook::claim().
-    uint32_t unsecured = 0;   ///< How many of its sets of nodes have yet to acknowledge it.
-    bool is_claimed = true;   ///< Until an interim record has all of the part's samples.
+    int64_t new_samples = 0;   ///< From ClaimBook::claim().
+    uint32_t unsecured = 0;    ///< How many of its sets of nodes have yet to acknowledge it.
+    bool is_claimed = true;    ///< Until an interim record has all of the part's samples.
+    bool is_too_late = false;  ///< Its claim found samples gone, so it is never secured.
   };
 
   Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
@@ -67,6 +69,7 @@ class Keeper {
 
   Unsecured unsecured_{config_};  ///< It may have triggers that were released since.
   size_t awaited_sets_ = 0;       ///< The sum of Entry::unsecured.
+  GoneSamples gone_{config_};
   std::vector<TriggerId> without_modules_;
 };
 
