@@ -91,6 +91,12 @@ TEST(ThirdCopy, ThatCameEarlyCountsNoMoreOnceItsNodeHasRestarted) {
     WitnessedPage put(storage, 100);
     storage.loop.run_for(10ms);
     storage.restart(quick, [](SimDisk& disk) { disk.wipe(); });
+    // Or it would get the page again in a slow node's place.
+    storage.network.tap = [&](NodeId /*from*/, NodeId to, std::vector<Message>& messages) {
+      if (to == storage.id(quick) && messages.front().kind == PutBlob::kind && !put.page.ref) {
+        messages.clear();
+      }
+    };
     storage.loop.run_for(5s);
     EXPECT_GT(put.on_three, 0ns);
   }
