@@ -107,6 +107,7 @@ TEST_F(PeekTest, AClientThatDoesNotReadGetsNoTurnsAndIsClosedInTheEnd) {
   serve();
   EXPECT_LT(all_unsent(), max_unsent_peek_bytes + (160U << 10));
   EXPECT_EQ(count<PeekBusy>(), 0);
+  EXPECT_THAT(closed, testing::IsEmpty());
   for (int round = 0; round < 2000 && closed.empty(); ++round) {
     flood(builder);
     serve();
