@@ -33,11 +33,14 @@ rows that a new run has overtaken.
 |---|---|---|---|---|
 | Before | 1,215 | 1,748 | 2,973 | 3,658 |
 | Batches, and weights that are prepared once for each | 765 | 1,012 | 2,996 | 3,450 |
+| Before, with `--seed 2` | 1,287 | 1,547 | 3,155 | 3,326 |
+| As landed, with `--seed 2`. Four clients now get four porters, not two, and the shards plan by uses. | 873 | 1,262 | 3,119 | 3,612 |
 
-The two changes were not measured apart. A second pair of the new build gave the sequencer 2,794 and 3,058. It still unpacks each row into a trigger, so it gains little yet.
+So the porters take 18 to 42% less. The two changes were not measured apart. The sequencer still unpacks each row into a trigger, and has gained nothing that these runs can show.
+**256 clients still cost it a sixth more than 4,** and the rate at which one machine saturates was not measured again.
 
 **Wrong guess: that the sequencer's work for each session was the gap.** In a profile with 256 clients, all the look-ups of sessions, accounts and queues came to about 0.15 µs. With real sockets at 40 kHz, the
-porters took 2 µs for a decision from 4 clients and 8 from 256, before and after. That is a read and a write for nearly every decision, and it falls as the rate rises. Spacing final answers too would save a third of
+porters took 2.0 µs for a decision from 4 clients and 7.8 from 256 before, and 2.7 and 8.4 after, in single runs that were short of cores. By arithmetic that is a read and a write for nearly every decision. Spacing final answers too would save a third of
 the writes and add 5 ms to the mean wait. It was not tried.
 
 ## Many hits
@@ -47,4 +50,4 @@ Such a decision still puts 2.6 KB into the log, which is 0.8 GB/s for three copi
 
 ## Old retries
 
-Workers now decode the pages of a search, up to 16 at a time, and the sequencer gets only the matches. A search still reads whole pages, so [660](bugs/660-refusals-outlast-a-takeover.md) stays open.
+Workers now decode the pages of a search, up to 16 at a time, and the sequencer gets only the matches. A search still reads whole pages, so [660](bugs/660-refusals-outlast-a-takeover.md) stays open. The gain was not measured.
