@@ -41,12 +41,14 @@ Neither can skip a check whose input has changed. After a change to the leader, 
 
 ## What the trial showed
 
-Two thirds of the tests ran once in the new way, on the overloaded machine.
+Three quarters of the tests ran once in the new way, on the overloaded machine.
 
 | Failure | Cause |
 |---|---|
 | Two cases of one test | The new fixture had the name of one of its parameters. It was renamed. |
 | One test of an upgrade | The earlier release was not built yet. |
+| `test_stamps_without_a_page_are_salvaged` | Its one `status` said that the nodes were waiting for etcd. The helper now waits that out, and then requires the same alarm. |
+| Eleven tests of the Python package | The trial's build linked to sources that changed under it. |
 | Two cases of `test_no_trigger_waits_for_a_pack_that_only_the_leader_cannot_reach` | **Not found.** See below. |
 
 That test cuts the leader from two storage hosts, and allows a wait of 2 s. It saw 2.5 and 5.4 s, though the probe beside it lost only 0.14 s at most.

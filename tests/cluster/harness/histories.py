@@ -145,7 +145,13 @@ def start_in_doubt(cluster):
         assert_in_doubt(cluster)
     else:
         assert "pluck salvage" in cluster.pluck("up", "--detach", "--no-restart", expect=1).stderr
-    assert "end of the log is unknown" in alarms(cluster)
+
+    def once_etcd_answers():
+        """A node calls the end unknown only while etcd confirms that no node leads."""
+        said = alarms(cluster)
+        return None if said.endswith("(waiting for etcd)") and "is unknown" not in said else [said]
+
+    assert "end of the log is unknown" in eventually(once_etcd_answers, "etcd to answer")[0]
 
 
 def salvage(cluster, *options):
