@@ -123,12 +123,12 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   // A builder gives samples up on the leader's word, which is as old as its job. Since then the node may have
   // acknowledged the claim, so that the client has heard `accepted`.
   budget_.spend(was_mending ? draft.missing.size() : 0);
-  if (!draft.missing.empty() && !nodes_back(draft.missing).empty()) {
+  // There may be millions of gaps, so they are searched only once. The end of a second fetch blames no more.
+  const bool blames_any = std::ranges::count(draft.missing, GapReason::readout_unreachable, &Gap::reason) > 0;
+  if (blames_any && !nodes_back(draft.missing).empty()) {
     return Awaits::returned_links;
   }
-  const auto is_owed = [&] {
-    return !draft.missing.empty() && !nodes_that_owe(draft.id, draft.missing).empty();
-  };
+  const auto is_owed = [&] { return blames_any && !nodes_that_owe(draft.id, draft.missing).empty(); };
   if (draft.awaits == Awaits::absent_node && is_owed()) {
     return Awaits::absent_node;
   }
