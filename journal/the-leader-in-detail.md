@@ -9,7 +9,7 @@ a block of groups with all their hosts. It claims their samples, plans and hands
 
 | Readout hosts | Shards |
 |---|---|
-| Fewer than 8 | One, with a thread. On fewer than 8 cores it shares the sequencer's, and only its planner gets a thread under load. |
+| Fewer than 8 | One, with a thread. On fewer than 8 cores it shares the sequencer's. |
 | 8 or more | One for every two cores that the trigger node may use, and 8 at most. Each has a thread, and its own connections to its readout nodes and to all builders. |
 
 Groups that have a host in common are in the same shard, so a layout that links all hosts has only one. Shards end with their leader's epoch, and a new leader fills its own from the log.

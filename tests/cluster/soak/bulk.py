@@ -27,7 +27,7 @@ from harness.waiting import now, sleep_until
 KEY_PREFIX = "bulk-"
 FINDINGS = "bulk-findings.pickle"
 PATTERN_S = 5
-# In a third of the seconds, all triggers come in the first twentieth. The planner then takes its own thread.
+# In a third of the seconds, all triggers come in the first twentieth.
 SPILL_CYCLE_S, SPILLS_IN_CYCLE, SPILL_SQUEEZE = 15, 5, 20
 REFUSALS = ("busy", "too_late", "no_run", "paused")
 STATES = ("unanswered", "accepted", "complete", "incomplete", *REFUSALS)

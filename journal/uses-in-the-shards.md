@@ -1,0 +1,46 @@
+# Shards plan batches, and jobs know their uses
+
+## The problem
+
+A shard made a wish, a plan of 208 B and up to three shared pointers for each trigger. When a job ended it went to each of its plans, which had left the cache. That was half of a shard's time, and the claims were most of the rest.
+From 20 ms on, each module's window also got a list of packs, even if no other trigger shared it. At 200 kHz on 600 modules such a window has about one trigger.
+
+## The design
+
+The sequencer sends flat batches with the samples and modules of their rows. A *use* is a batch, a source and the rows that need it. The source is a job or a shared window, and a shared window is itself a batch of one row.
+A row gets its piece when no use has it open. A job that reports with links missing keeps only the rows on those modules. A batch with rows that wait for a retry is compacted once three quarters of it have gone, since one stalled link would otherwise keep every batch.
+
+The pieces go back as before, one for each row. To have a Draft belong to a use, report in `Recorder::release` and drop `add_piece`.
+
+A long window is shared only if it has over 64 jobs, or if most of its modules have had eight windows that end in about the same 32nd of its length. A higher fixed length would only have moved the cliff, and would have made hot regions dearer. We chose the eight on paper.
+
+## What each change gained
+
+`bench-sequencing --array --seed 1`, on a machine with a load average of 150 to 200 and no counters of instructions. Its times varied by a fifth between runs. So this table gives the samples in planning over those in `Keeper::take`, which did not change, from one profile each.
+
+| Build | `mixed` at 500 kHz | 150 kHz, late by 0 to 2 s |
+|---|---|---|
+| Before | 1.67, 1.80 | 1.26 |
+| Uses, with their rows chained through one list | 1.44 | |
+| A list of rows for each use; the Coverage prefetched; jobs' lists reused | 1.36 | About 1.0 |
+| One list of ranges for each job, sorted by module when it is sealed | 1.12 | 0.91 |
+
+In turn, on `mixed`, the shards took 5.6, 5.5 and 5.0 µs for a trigger before, and 4.4, 3.8 and 4.7 after. The sequencer took 2.1 to 2.5 with either.
+
+On 30 loopback hosts, with the leader's threads getting a third to a half of a core each, 21 ms windows at 200 kHz saved 14,500 a second before, and 35,000 to 41,000 after. 19 ms saved 40,000, and 71,000 to 99,000. These were not in turn, and show little more than a direction.
+
+## Wrong guesses, and what stands in the way
+
+We expected the shards to fall from 6 to 2 µs. Planning is still about 1.7 µs, where an experiment with warm caches, one thread and no messages took 0.6 to 0.7.
+
+- **The objects were not most of the cost.** Cache misses were, on the Coverage and on each module's list of ranges, which the first version kept. Prefetching the Coverage moved the stall to those lists.
+- **A chain of rows is slow to walk.** It needs no allocation, but each step waits for the last one's miss.
+- **The claims are 43% of a shard,** and the Keeper's table of triggers is a third of that. Planning no longer reads it. Jobs' messages are 12%.
+- **The cliff at 20 ms had a second cause.** From that length on, `Needs` counts each window exactly, on the sequencer. At 70 kHz that thread took 0.26 cores for 19 ms, and 0.44 and 0.52 for 21 ms, while the shards took 0.56 and 0.65 to 0.66.
+- **Late windows still miss the cache** twice on each module. Prefetching gained less than we hoped.
+
+Rounds no longer go to another thread under load, which concerned only machines with fewer than 8 cores. We did not measure that. They still do while there are very many gaps.
+
+## A step that was nearly too long
+
+`test_a_record_with_millions_of_gaps_costs_no_takeover` failed twice in four runs. The sequencer searched the 3.9 million gaps twice for silent nodes, in 45 ms, and the test makes that ten times as long. 972fa891 took 39 ms, and passed its three runs. The gaps are now searched once, in 20 and 24 ms, and both of those runs passed.
