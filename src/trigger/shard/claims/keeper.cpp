@@ -63,14 +63,14 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
     TriggerPart part{claim.id, claim.samples, {modules, modules + claim.modules}};
     modules += claim.modules;
     budget.spend_on_trigger(part.modules.size());
-    const int64_t new_samples = claims_.claim(part);
+    claims_.claim(part);
     const TriggerId id = part.id;
     const uint32_t sets = unsecured_.add(id, part.modules);
     awaited_sets_ += sets;
     if (sets == 0) {
       without_modules_.push_back(id);
     }
-    entries_.try_emplace(id, std::move(part), new_samples, sets);
+    entries_.try_emplace(id, std::move(part), sets);
   }
   claims_.note_numbered(orders.numbered);
   for (const auto& [id, awaited] : orders.narrows) {

@@ -18,7 +18,6 @@ class Keeper {
  public:
   struct Entry {
     TriggerPart part;
-    int64_t new_samples = 0;   ///< From ClaimBook::claim().
     uint32_t unsecured = 0;    ///< How many of its sets of nodes have yet to acknowledge it.
     bool is_claimed = true;    ///< Until an interim record has all of the part's samples.
     bool is_too_late = false;  ///< Its claim found samples gone, so it is never secured.
@@ -29,8 +28,6 @@ class Keeper {
 
   /// Takes up all of the orders but what they say of planning.
   void take(ShardOrders& orders, Budget& budget);
-  /// The trigger must not be released.
-  const Entry& entry_of(TriggerId id) const { return entries_.at(id); }
   PassWatch& passes() { return routes_.passes(); }
   LagWatch& lags() { return lags_; }
   DeliveryWatch& deliveries() { return deliveries_; }
