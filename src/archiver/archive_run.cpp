@@ -19,8 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The first whose pages and commands can say where a run was archived.
-constexpr FormatVersion archiving_version = 4;
 constexpr Duration look_for_closing_every = 100ms;
 
 bool is_archived_in_part(const LogState& state, RunNumber run) {
@@ -312,10 +310,6 @@ Result<> check_can_archive(const Head& head, const RunInfo& run) {
   }
   if (!run.open_dumps.empty() && !is_archived_in_part(head.state, run.number)) {
     return failure("{}", not_saved_yet(run.open_dumps));
-  }
-  if (head.state.version < archiving_version) {
-    return failure(
-        "the leader is of an earlier version, which cannot note where a run went; upgrade it first");
   }
   return {};
 }

@@ -16,17 +16,11 @@ class StorageCalls {
   StorageCalls(World& world, const Config& config, uint32_t line, Duration patience)
       : world_(world), nodes_(config.nodes_of(Role::storage)), line_(line), patience_(patience) {}
 
-  /// It sets `body.request`. `done` gets the Reply, or nothing, and its payload. A node that does not speak
-  /// `least_version` is sent nothing, and so seems silent.
+  /// It sets `body.request`. `done` gets the Reply, or nothing, and its payload.
   template <class Reply, class Body, class Done>
-  void call(StorageId node, Body body, std::vector<Bytes> payload, Done done,
-            FormatVersion least_version = 0) {
+  void call(StorageId node, Body body, std::vector<Bytes> payload, Done done) {
     body.request = ++requests_;
-    const auto send = [this, body, least_version, payload = std::move(payload)](Peer to) {
-      if (world_.version_of(to) >= least_version) {
-        world_.send(to, body, payload);
-      }
-    };
+    const auto send = [this, body, payload = std::move(payload)](Peer to) { world_.send(to, body, payload); };
     add(node, {send, [done = std::move(done)](const Message* message) mutable {
                  std::optional<Reply> reply;
                  if (message != nullptr) {

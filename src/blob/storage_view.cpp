@@ -3,7 +3,6 @@
 #include <iterator>
 #include <map>
 
-#include "blob/orders_for_version.h"
 #include "blob/saving_domains.h"
 #include "format/configuration.h"
 
@@ -485,9 +484,7 @@ void StorageView::ask(StorageId node) {
   const bool leads = world_.now() < gives_orders_until_ ||
                      (world_.now() < asks_for_more_until_ &&
                       to_keep_[node.value].wanted > links_[node.value].state.allocated_for);
-  world_.send(peer(node), AskStorage{needs_orders(node) ? orders_for_version(history_.followed(),
-                                                                             world_.version_of(peer(node)))
-                                                        : std::nullopt,
+  world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
                                      leads ? std::optional(to_keep_[node.value]) : std::nullopt,
                                      {},
                                      addresses_});

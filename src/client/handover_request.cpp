@@ -65,10 +65,10 @@ void HandoverRequest::hear(const Node& node, const TriggerStatus& status) {
     since_ = next_round_ = world_.now();
   }
   const bool is_later = status.epoch > leader_->epoch;
-  if (is_later && world_.version_of(peer_of(node)) >= handover_version) {
+  if (is_later) {
     next_ = {&node, status.epoch};
     world_.send(peer_of(node), AskHandover{leader_->epoch, successor_});
-  } else if (is_later || node.index == successor_) {
+  } else if (node.index == successor_) {
     result_ = outcome({&node, status.epoch}, false);
   }
 }
@@ -114,10 +114,8 @@ void HandoverRequest::ask_on_detours() {
       const Peer line = peer_of(node.id, detour_line);
       world_.dial_once(line);
       world_.send(line, detour);
-      if (world_.version_of(line) >= handover_version) {
-        // With no epoch, it only asks who leads.
-        world_.send(line, AskHandover{leader_ ? leader_->epoch : Epoch{}, successor_});
-      }
+      // With no epoch, it only asks who leads.
+      world_.send(line, AskHandover{leader_ ? leader_->epoch : Epoch{}, successor_});
     }
   }
 }
@@ -154,9 +152,7 @@ Instant HandoverRequest::step() {
     silences_[node.index].expect_answer(now);
   }
   ask_on_detours();
-  if (leader_ && world_.version_of(peer_of(*leader_->node)) < handover_version) {
-    result_ = failure("{} runs an earlier version, which cannot hand over", leader_->node->name);
-  } else if (leader_ && now < since_ + patience) {
+  if (leader_ && now < since_ + patience) {
     world_.send(peer_of(*leader_->node), AskHandover{leader_->epoch, successor_});
   }
   return next_round_;

@@ -36,10 +36,6 @@ void Session::send_own_refusals(Peer leader) {
   if (sent == all || counted < sent) {
     return;
   }
-  if (world_.version_of(leader) < OwnRefusals::added_in) {
-    counted = sent = all;
-    return;
-  }
   sent = std::min<uint64_t>(all, counted + UINT32_MAX);
   world_.send(leader, OwnRefusals{static_cast<uint32_t>(sent - counted)});
 }

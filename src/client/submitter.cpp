@@ -16,7 +16,6 @@ constexpr size_t max_decision_bytes = max_body_bytes / 2;
 /// It is set in the tag of an Excess, and in no ticket.
 constexpr uint64_t excess_bit = uint64_t{1} << 63;
 constexpr uint64_t no_ticket = UINT64_MAX;
-constexpr FormatVersion first_version_with_dumps = 4;
 
 constexpr uint64_t serial_of(uint64_t ticket) {
   return ticket / max_open_decisions;
@@ -97,12 +96,7 @@ Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint
   most = std::min<uint64_t>(most, max_submit_decisions);
   size_t bytes = 0;
   for (; starts_below(tickets, limit) && batch.size() < most && bytes < batch_bytes; tickets.pop_front()) {
-    const Slot* slot = find(tickets.front());
-    if (slot != nullptr && slot->decision.dump && version < first_version_with_dumps) {
-      invalid_.push_back({RefusalReason::invalid,
-                          "dump: the leader is of an earlier release, which has no dumps",
-                          {slot->ticket}});
-    } else if (slot != nullptr) {
+    if (const Slot* slot = find(tickets.front())) {
       batch.push_back(slot);
       bytes += footprint(slot->decision);
     }

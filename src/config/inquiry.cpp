@@ -107,6 +107,12 @@ std::optional<KnownConfiguration> inquire_at(const Places& places, const Config&
   return inquiry.answer();
 }
 
+std::function<bool(const KnownConfiguration&)> runs_with(const Config& config) {
+  return [shape = shape_of(config), addresses = addresses_of(config)](const KnownConfiguration& known) {
+    return known.shape == shape && known.addresses == addresses;
+  };
+}
+
 }  // namespace
 
 std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
@@ -115,21 +121,14 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
   return inquire_at(places_of_trigger_nodes(config), config, limit, wanted, stop);
 }
 
-bool is_still_in_use(const Config& config, const Config& proposed) {
+bool is_still_in_use(const Config& config) {
   Places places;
   for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd}) {
     for (const Node& node : config.nodes_of(role)) {
       places.emplace(node.address, node.port);
     }
   }
-  const Checksum shape = shape_of(config);
-  const Checksum addresses = addresses_of(config);
-  // A node of version 2 does not tell its addresses.
-  const bool shape_tells = shape != shape_of(proposed);
-  const auto is_the_same = [&](const KnownConfiguration& known) {
-    return known.shape == shape && (known.addresses ? known.addresses == addresses : shape_tells);
-  };
-  return inquire_at(places, config, inquiry_limit, is_the_same, {}).has_value();
+  return inquire_at(places, config, inquiry_limit, runs_with(config), {}).has_value();
 }
 
 bool is_used_by(const Config& config, std::span<const Node> nodes, size_t needed,
@@ -138,11 +137,8 @@ bool is_used_by(const Config& config, std::span<const Node> nodes, size_t needed
   for (const Node& node : nodes) {
     places.emplace(node.address, node.port);
   }
-  const auto is_the_same = [shape = shape_of(config),
-                            addresses = addresses_of(config)](const KnownConfiguration& known) {
-    return known.shape == shape && known.addresses == addresses;
-  };
-  return needed == 0 || inquire_at(places, config, inquiry_limit, is_the_same, stop, {}, needed).has_value();
+  return needed == 0 ||
+         inquire_at(places, config, inquiry_limit, runs_with(config), stop, {}, needed).has_value();
 }
 
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit) {

@@ -22,8 +22,8 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 /// The same, for the leader's answer.
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
 
-/// Whether a node answers that runs with this configuration's shape and addresses, and not with the proposed.
-bool is_still_in_use(const Config& config, const Config& proposed);
+/// Whether a node answers that runs with this configuration's shape and addresses.
+bool is_still_in_use(const Config& config);
 
 /// Whether at least `needed` of these nodes of the configuration answer, and run with its shape and
 /// addresses.

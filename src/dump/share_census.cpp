@@ -80,7 +80,7 @@ void ShareCensus::ask_by_detour(StorageId node, Witness& witness) {
   witness.is_asked_by_detour = true;
   stores_.detours().call<ShareHeldVia>(reached[witness.failed_detours % reached.size()],
                                        AskShareVia{0, node, series_, readout_}, {},
-                                       lifetime_.guard(on_answer), share_relay_version);
+                                       lifetime_.guard(on_answer));
 }
 
 /// The two ways may overtake each other, and answers to one round count once.

@@ -6,10 +6,6 @@
 
 namespace pluck {
 
-/// The versions from which readout nodes, and trigger nodes, answer an Echo.
-inline constexpr FormatVersion echo_version = 4;
-inline constexpr FormatVersion colleagues_echo_version = 5;
-
 /// From a trigger node to another or to a readout node, which sends it back with its payload. That tells a
 /// slow port from one that drops large packets.
 struct Echo {

@@ -10,8 +10,6 @@
 
 namespace pluck {
 
-/// These messages go only over connections of this version, or a later one.
-inline constexpr FormatVersion handover_version = 4;
 /// A leader withdraws an offer that has not led to a hand-over in this time.
 inline constexpr Duration offer_lifetime = 1s;
 

@@ -13,9 +13,6 @@
 
 namespace pluck {
 
-/// These messages go only over connections of this version, or a later one.
-inline constexpr FormatVersion logbook_version = 4;
-
 struct LogbookEntry {
   uint64_t id = 0;        ///< Random.
   uint64_t revision = 0;  ///< Rises with each change.

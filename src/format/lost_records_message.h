@@ -10,7 +10,6 @@ namespace pluck {
 /// is not logged, since a disk may come back.
 struct LostRecords {
   static constexpr MessageKind kind = 220;
-  static constexpr FormatVersion added_in = 5;
   /// In one message. More go in further ones.
   static constexpr size_t most_ranges = 1U << 16;
 

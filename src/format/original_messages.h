@@ -7,8 +7,6 @@
 
 namespace pluck {
 
-inline constexpr FormatVersion originals_version = 5;
-
 /// Has the node read a pack from its disk. Only a copy that is no substitute counts.
 struct AskOriginal {
   static constexpr MessageKind kind = 210;

@@ -8,7 +8,6 @@ namespace pluck {
 /// answered as one decision with this tag is refused, and so is repeated to the next leader until then.
 struct OwnRefusals {
   static constexpr MessageKind kind = 15;
-  static constexpr FormatVersion added_in = 5;
   static constexpr uint64_t tag = UINT64_MAX - 1;
   uint32_t decisions = 0;
 };

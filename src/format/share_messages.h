@@ -25,8 +25,6 @@ struct ShareHeld {
   bool counts = false;     ///< Whether a copy on this node is one of the two.
 };
 
-inline constexpr FormatVersion share_relay_version = 5;
-
 /// Has a storage node put the question to another, which the writer does not reach.
 struct AskShareVia {
   static constexpr MessageKind kind = 185;

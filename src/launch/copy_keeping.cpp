@@ -43,7 +43,7 @@ bool must_agree_on(const Config& proposed, const Config& earlier) {
 /// With no leader to ask, as when all trigger hosts restart together, the hosts that have run on decide.
 bool would_shut_out_others(const Config& proposed, const Config& earlier) {
   return must_agree_on(proposed, earlier) && earlier.standing == Standing::in_force &&
-         is_still_in_use(earlier, proposed);
+         is_still_in_use(earlier);
 }
 
 bool has_noted_no_running_run(const Host& host) {

@@ -51,7 +51,7 @@ bool LogbookTrade::on_message(Peer peer, const Message& message) {
 Instant LogbookTrade::step() {
   Instant due = never;
   for (auto& [peer, partner] : partners_) {
-    if (!world_.is_open(peer) || world_.version_of(peer) < logbook_version) {
+    if (!world_.is_open(peer)) {
       continue;
     }
     const bool has_news = way_ == Way::give_and_take && partner.given < book_.changes();

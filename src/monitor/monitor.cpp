@@ -111,8 +111,7 @@ void Monitor::tell_lost_records() {
   const std::shared_ptr<const LostRecords> lost = losses_.records();
   for (const Node& node : config_.nodes_of(Role::trigger)) {
     const Peer peer = peer_of(node);
-    if (!world_.is_open(peer) || world_.version_of(peer) < LostRecords::added_in ||
-        std::exchange(told_[peer], lost) == lost) {
+    if (!world_.is_open(peer) || std::exchange(told_[peer], lost) == lost) {
       continue;
     }
     std::span rest(lost->triggers.ranges);

@@ -52,7 +52,6 @@ struct ReturnPayloads {
 /// One connection's loans, in both directions.
 class PayloadLoans {
  public:
-  static constexpr FormatVersion first_version = 4;
   static bool concerns(MessageKind kind) { return kind >= OfferArena::kind && kind <= ReturnPayloads::kind; }
 
   /// Queues a message without a payload on the connection.

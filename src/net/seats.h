@@ -11,7 +11,6 @@ namespace pluck {
 /// From a node to a visitor. If that is a node too, it sends this back, and is given a seat all the same.
 struct NoSeat {
   static constexpr MessageKind kind = 14;
-  static constexpr FormatVersion added_in = 5;
 };
 
 /// The objection of a node that has sent NoSeat.

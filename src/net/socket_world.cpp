@@ -311,7 +311,6 @@ class AsioWorld final : public SocketWorld {
 
   bool may_lend_to(const Channel& channel) const {
     return lends_on_ && channel.peer < first_accepted_peer &&
-           channel.version >= PayloadLoans::first_version &&
            config_.node(dialled_node(channel.peer)).host == lends_on_;
   }
 
@@ -443,9 +442,7 @@ class AsioWorld final : public SocketWorld {
     if (!is_visitor || !is_open(peer)) {
       return;
     }
-    if (version >= NoSeat::added_in) {
-      send(peer, NoSeat{});
-    }
+    send(peer, NoSeat{});
     if (const std::optional<Peer> oldest = seats_.add_visitor(peer)) {
       close(*oldest);
     }

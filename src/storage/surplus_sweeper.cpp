@@ -87,7 +87,7 @@ void SurplusSweeper::ask(StorageId node, const SegmentEntry& pack, std::optional
     on_answer(std::nullopt, {});
   } else {
     const AskOriginal question{0, orders_.current().position().era, pack.id, pack.checksum, partner};
-    calls_.call<OriginalHeld>(node, question, {}, on_answer, originals_version);
+    calls_.call<OriginalHeld>(node, question, {}, on_answer);
   }
 }
 

@@ -96,7 +96,7 @@ void NoteWatch::ask(Host& host) {
     host.answers = false;
   }
   const Peer line = line_to(*host.nodes.front());
-  if (!world_.is_open(line) || world_.version_of(line) < 4) {
+  if (!world_.is_open(line)) {
     if (owns(line)) {
       world_.dial_once(line);
     }

@@ -143,8 +143,7 @@ bool Colleagues::on_message(Peer peer, const Message& message) {
 
 void Colleagues::probe(size_t colleague, const Probe& probe) {
   const auto line = std::ranges::find_if(lines_, [&](const Line& one) {
-    return one.colleague == colleague && !one.asked_at && world_.is_open(one.peer) &&
-           world_.version_of(one.peer) >= handover_version;
+    return one.colleague == colleague && !one.asked_at && world_.is_open(one.peer);
   });
   if (line != lines_.end()) {
     line->asked_at = world_.now();

@@ -36,8 +36,7 @@ void LargePacketCheck::step(Instant probed_at) {
     ++dropped_;
     sent_at_.reset();
     world_->close(line_);
-  } else if (!sent_at_ && now >= next_echo_ && world_->is_open(line_) &&
-             world_->version_of(line_) >= colleagues_echo_version) {
+  } else if (!sent_at_ && now >= next_echo_ && world_->is_open(line_)) {
     sent_at_ = now;
     next_echo_ = now + echo_interval;
     const Bytes payload = one_packet();

@@ -181,8 +181,7 @@ void Sessions::review_pace(Instant now) {
       longest_batch_interval, std::chrono::floor<std::chrono::milliseconds>(interval_per_session * asking));
   interval_ = wanted > interval_ || wanted <= interval_ / 2 ? wanted : interval_;
   for (auto& [peer, session] : sessions_) {
-    if (std::exchange(session.told_interval, interval_) != interval_ &&
-        world_.version_of(peer) >= BatchPace::added_in) {
+    if (std::exchange(session.told_interval, interval_) != interval_) {
       world_.send(peer, BatchPace{interval_});
     }
   }

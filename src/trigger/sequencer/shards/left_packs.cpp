@@ -9,7 +9,6 @@ namespace {
 
 /// For a builder to finish the packs that it has in hand, and answer.
 constexpr Duration longest_gathering = longest_listing_delay + 100ms;
-constexpr FormatVersion first_listing_version = 3;
 
 }  // namespace
 
@@ -28,7 +27,7 @@ void LeftPacks::ask() {
   const AskStoredParts ask{log_.epoch(), *first, max_stored_parts_weight / builders.size()};
   for (const Node& builder : builders) {
     const Peer peer = peer_of(builder);
-    if (context_.world.is_open(peer) && context_.world.version_of(peer) >= first_listing_version) {
+    if (context_.world.is_open(peer)) {
       context_.world.send(peer, ask);
       awaited_.insert(builder.index);
     }

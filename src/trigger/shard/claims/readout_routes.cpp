@@ -85,8 +85,7 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
 
 bool ReadoutRoutes::send_echo(uint32_t readout, const Bytes& payload) {
   const Peer peer = peer_of(nodes_[readout]);
-  if (!world_.is_open(peer) || world_.version_of(peer) < echo_version ||
-      std::exchange(routes_[readout].awaits_echo, true)) {
+  if (!world_.is_open(peer) || std::exchange(routes_[readout].awaits_echo, true)) {
     return false;
   }
   world_.send(peer, Echo{}, {&payload, 1});
