@@ -68,9 +68,18 @@ TEST_P(ClaimsThatCameLate, AreNotCalledAcceptedOnceAnInterimRecordHasEndedThem) 
   config.hold = 10s;
   Trial& trial = begin_with(config);
   trial.run_for(2s);
-  trial.faults.isolate(trial.node(Role::readout, 1).id, 5s);
-  trial.faults.withhold(Keep::kind, trial.node(Role::readout, 0).id, 3s);
-  const Attempt& late = trial.submit(decision(AllModules{}, -5s, 3s));
+  // The second node keeps the window for this one, and so has nothing to name.
+  Decision again =
+      accepted(trial.submit(decision(ListedModules{{ModuleId{2}, ModuleId{3}}}, 400ms, 3200ms))).decision;
+  trial.faults.isolate(trial.node(Role::readout, 1).id, 5200ms);
+  trial.run_for(4200ms);
+  trial.faults.withhold(Keep::kind, trial.node(Role::readout, 0).id, 700ms);
+  again.key = "again";
+  again.selector = AllModules{};
+  const Attempt& late = trial.submit(again);
+  trial.run_for(600ms);
+  ASSERT_FALSE(trial.ledger.find(again)->interim.empty());
+  knock_out_all(Role::builder, 6s);
   expect_saved_and_never_accepted(late);
 }
 
