@@ -1,6 +1,6 @@
 # A follower takes a bare mount point for volumes on tape
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying to break the fix of bug 1363.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Client::find_run` calls a run lost if no folder has a volume of it, even if none shows its mark. The follower passes such a run at once, and never looks again.
 
-**Not tried.** To raise instead would end every follower at a run whose disks have been unplugged for good. It would have to wait out its patience for each pair of folders first.
+**Fix.** A follower with `forever` passes such a run only if a folder of its archive shows its mark. Otherwise it raises, and names the folder to mount. One without `forever` goes on as before, since it raises at its end.
 
-**Test.** `test_a_follower_passes_no_run_while_no_folder_is_mounted` is expected to fail.
+**Cost.** A follower with `forever` must begin after any run whose disks have been unplugged for good. Waiting out its patience and then passing the run would still have taken a timeout for evidence.
+
+**Test.** `test_a_follower_passes_no_run_while_no_folder_is_mounted`, which was expected to fail.

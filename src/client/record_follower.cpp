@@ -4,9 +4,12 @@
 
 #include <ranges>
 
+#include "archive/archive_folder.h"
 #include "client/archive.h"
+#include "client/client.h"
 #include "client/run_search.h"
 #include "log/volumes.h"
+#include "recall/run_place.h"
 #include "records/dump_gap_search.h"
 
 namespace pluck {
@@ -18,6 +21,24 @@ constexpr size_t batch_bytes = 64U << 20;
 /// The one whose turn it is. There must be one.
 SavingOrder& first_of(std::map<RunNumber, SavingOrder>& runs) {
   return *std::ranges::min_element(runs | std::views::values, {}, &SavingOrder::next_place);
+}
+
+/// A bare mount point says nothing about what the archive has.
+Result<> check_mounted(const Head& head, RunNumber run) {
+  const std::vector<std::filesystem::path> folders = place_in_history(head.state, run)->folders;
+  const auto shows_its_mark = [](const FolderSearch& search) {
+    return search.volumes && read_mark(search.folder);
+  };
+  if (folders.empty() ||
+      std::ranges::any_of(search_folders(
+                              folders, run, Client::default_patience, [] {}, SearchDepth::newest),
+                          shows_its_mark)) {
+    return {};
+  }
+  return failure(
+      "run {} is archived, and no folder of its archive shows its mark here: mount {}, or follow from "
+      "a later run",
+      run, folders.front().native());
 }
 
 }  // namespace
@@ -169,6 +190,12 @@ bool RecordFollower::is_archive_to_blame(RunNumber run, const Error& error) {
 Result<> RecordFollower::pass_over(RunNumber run, const Error& error) {
   if (!is_archive_to_blame(run, error)) {
     return tl::unexpected(error);
+  }
+  // Such a follower has no end at which to tell of the lack.
+  if (options_.forever) {
+    PLUCK_TRY(reader_.head_for({.number = run}).and_then([run](const Head& head) {
+      return check_mounted(head, run);
+    }));
   }
   note_lack(tl::unexpected(error));
   last_run_ = run;

@@ -1,6 +1,5 @@
 """A follower tells of a run that has gone to tape, and gives all the rest."""
 
-import contextlib
 import threading
 
 import pytest
@@ -125,14 +124,15 @@ def test_a_follower_passes_a_run_whose_pages_give_errors(configured, pluck):
         assert 3 in runs
 
 
-@open_bug(1458, "a follower takes a bare mount point for volumes on tape")
 def test_a_follower_passes_no_run_while_no_folder_is_mounted(configured, pluck):
     cluster, pair = with_freed_runs(configured, 1)
     take_run(cluster)
     for folder in pair:
         folder.rename(cluster.root / f"unmounted-{folder.name}")
         folder.mkdir()
-    with contextlib.suppress(pluck.PluckError):
-        first = next(pluck.Cluster(cluster.config).follow_records(1, forever=True))
-        with known_bug():
-            assert first.run == 1
+    with pytest.raises(pluck.PluckError, match="shows its mark"):
+        next(pluck.Cluster(cluster.config).follow_records(1, forever=True))
+    (cluster.root / f"unmounted-{pair[1].name}").replace(pair[1])
+    assert next(pluck.Cluster(cluster.config).follow_records(1, forever=True)).run == 1
+    (pair[1] / "run-000001").rename(cluster.root / "tape")
+    assert next(pluck.Cluster(cluster.config).follow_records(1, forever=True)).run == 2
