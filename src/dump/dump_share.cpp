@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dump/share_gaps.h"
-#include "dump/writer_overlaps.h"
+#include "format/writer_overlaps.h"
 
 namespace pluck {
 namespace {
@@ -174,6 +174,7 @@ void DumpShare::review() {
     clock_.look();
     search();
   }
+  store_marks();
   if (writer_->is_idle() && (!search_ || is_covered())) {
     watch_copies();
     if (!contents_ && !walk_) {
@@ -219,7 +220,7 @@ void DumpShare::search() {
 }
 
 bool DumpShare::is_own(Range<BlobId> blobs) const {
-  return std::ranges::count(writers_, ShareWriter::mark_of(blobs.begin)) > 0;
+  return std::ranges::count(writers_, WriterOverlaps::mark_of(blobs.begin)) > 0;
 }
 
 /// Only the blobs' names tell, since these rings may have had the same times.
@@ -241,6 +242,7 @@ void DumpShare::join(const Head& found) {
     for (const LinkStretch& stretch : found.manifest.covered) {
       search_->of_earlier_rings.add(stretch);
     }
+    store_marks();
   }
 }
 
@@ -290,6 +292,7 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
   };
   walk_ = {.visit = visit, .on_end = [this, chain] {
              writer_.emplace(tools_, census_, clock_, name_, std::move(*chain), writer_->next_count());
+             marks_ = {};
              note_writer();
              follow_writer();
            }};
@@ -311,11 +314,14 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
 void DumpShare::list_contents() {
   const auto contents = std::make_shared<ShareContents>();
   const std::optional<Head>& head = writer_->chain().head();
-  const auto overlaps = std::make_shared<WriterOverlaps>(head ? WriterOverlaps(*head) : WriterOverlaps());
+  const auto overlaps = std::make_shared<WriterOverlaps>(head ? WriterOverlaps(head->blob.id, head->manifest)
+                                                              : WriterOverlaps());
   const auto on_end = [this, contents, overlaps] {
-    // If the list is cut, readers take the manifests' own.
+    // If the list is cut, readers add the manifests' own, less what another writer has stored.
     if (!contents->has_more_gaps) {
       unlist_stored(*contents, overlaps->stored(), windows());
+    } else if (overlaps->has_contested()) {
+      leave_only_marks(*contents, windows());
     }
     // No manifest lists these, so they may not be left out.
     const SamplesByLink unreached = terms_.wanted - writer_->chain().covered();
@@ -367,11 +373,8 @@ void DumpShare::walk() {
   }
 }
 
-/// A window with times that both these rings and earlier ones have had is not complete (R2).
-std::optional<ShareContents> DumpShare::marked_contents() const {
-  if (!contents_ || !terms_.has_rings) {
-    return contents_;
-  }
+/// The wanted times that both these rings and earlier ones have had, once that is known.
+std::optional<SamplesByLink> DumpShare::had_twice() const {
   const std::optional<SampleSet> spent = tools_.source.spent_by_earlier_rings();
   if (!spent) {
     return std::nullopt;
@@ -387,8 +390,35 @@ std::optional<ShareContents> DumpShare::marked_contents() const {
       }
     }
   }
+  return twice;
+}
+
+/// Later rings cannot tell what these have had, so the marks go into the manifests, no later than the packs.
+void DumpShare::store_marks() {
+  const std::optional<SamplesByLink> twice = terms_.has_rings ? had_twice() : std::nullopt;
+  if (!twice || twice->empty()) {
+    return;
+  }
+  const std::vector<Gap> stored = marks_.gaps;
+  mark_windows(marks_, *twice, windows());
+  for (const Gap& mark : marks_.gaps) {
+    if (std::ranges::count(stored, mark) == 0) {
+      writer_->add_mark(mark);
+    }
+  }
+}
+
+/// A window with such times is not complete (R2).
+std::optional<ShareContents> DumpShare::marked_contents() const {
+  if (!contents_ || !terms_.has_rings) {
+    return contents_;
+  }
+  const std::optional<SamplesByLink> twice = had_twice();
+  if (!twice) {
+    return std::nullopt;
+  }
   ShareContents contents = *contents_;
-  mark_windows(contents, twice, windows());
+  mark_windows(contents, *twice, windows());
   return contents;
 }
 

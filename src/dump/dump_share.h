@@ -82,6 +82,8 @@ class DumpShare {
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
   void note_spent(const DumpManifest& found);
+  std::optional<SamplesByLink> had_twice() const;
+  void store_marks();
   std::optional<ShareContents> marked_contents() const;
   void walk();
   void read(const BlobId& id, const std::function<void(Head)>& done);
@@ -107,6 +109,7 @@ class DumpShare {
   uint64_t copied_blobs_ = 0;
   Instant copied_at_;                      ///< When that last changed.
   std::optional<ShareContents> contents_;  ///< Of the head, under the present terms.
+  ShareContents marks_;                    ///< Only the gaps that store_marks() has given this writer.
 };
 
 }  // namespace pluck

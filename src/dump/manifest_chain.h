@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dump/samples_by_link.h"
+#include "format/samples_by_link.h"
 
 namespace pluck {
 

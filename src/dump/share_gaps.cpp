@@ -1,5 +1,7 @@
 #include "dump/share_gaps.h"
 
+#include "format/writer_overlaps.h"
+
 namespace pluck {
 namespace {
 
@@ -59,19 +61,14 @@ void mark_windows(ShareContents& contents, const SamplesByLink& samples,
 
 void unlist_stored(ShareContents& contents, const SamplesByLink& stored,
                    std::span<const LinkStretch> windows) {
+  const SamplesByLink listed = take_out_stored(contents.gaps, stored);
+  mark_windows(contents, listed, windows);
+}
+
+void leave_only_marks(ShareContents& contents, std::span<const LinkStretch> windows) {
   SamplesByLink listed;
   for (const Gap& gap : std::exchange(contents.gaps, {})) {
-    const auto found = stored.sets().find(gap.link);
-    // One sample may be the mark of a time that came twice.
-    if (found == stored.sets().end() || gap.range.size() == 1 || !found->second.overlaps(gap.range)) {
-      contents.gaps.push_back(gap);
-      continue;
-    }
     listed.add(gap.link, gap.range);
-    for (const SampleSet left = SampleSet{{gap.range}} - found->second;
-         const SampleRange part : left.ranges) {
-      contents.gaps.push_back({gap.link, part, gap.reason});
-    }
   }
   mark_windows(contents, listed, windows);
 }

@@ -1,8 +1,8 @@
 // The gaps that a node reports to the leader. The manifests have all of them.
 #pragma once
 
-#include "dump/samples_by_link.h"
 #include "format/dump_messages.h"
+#include "format/samples_by_link.h"
 
 namespace pluck {
 
@@ -16,6 +16,8 @@ void mark_windows(ShareContents& contents, const SamplesByLink& samples,
 /// Takes the samples that are stored out of the gaps. A window that had a gap keeps one (R2).
 void unlist_stored(ShareContents& contents, const SamplesByLink& stored,
                    std::span<const LinkStretch> windows);
+/// Each window that has gaps keeps one sample of them.
+void leave_only_marks(ShareContents& contents, std::span<const LinkStretch> windows);
 /// Holds back the contents whose gaps would not fit. Every node prefers the same volumes, so one of them gets
 /// its records, and makes room for the next.
 void fit_in_one_message(std::vector<ShareReport>& reports);

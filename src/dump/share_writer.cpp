@@ -52,6 +52,11 @@ bool ShareWriter::join(const ManifestChain::Head& other, bool is_another_pass) {
   return true;
 }
 
+void ShareWriter::add_mark(const Gap& mark) {
+  chain_.add(std::nullopt, {&mark, 1});
+  manifest_due_ = {};
+}
+
 bool ShareWriter::is_idle() const {
   return !blobs_.is_storing_again() && to_do_.empty() && in_hand_.empty() && !is_storing_manifest_ &&
          !chain_.needs_manifest();

@@ -4,6 +4,7 @@
 #include "dump/manifest_chain.h"
 #include "dump/share_clock.h"
 #include "format/dump_messages.h"
+#include "format/writer_overlaps.h"
 
 namespace pluck {
 
@@ -19,6 +20,8 @@ class ShareWriter {
   void want(const SamplesByLink& wanted);
   /// As in ManifestChain. False if it must be offered again later.
   bool join(const ManifestChain::Head& other, bool is_another_pass);
+  /// For the next manifest, whether or not a pack has its sample.
+  void add_mark(const Gap& mark);
   Instant step();
   /// Stores the head once more (format/dump_manifest.h). It must be idle.
   void store_twin();
@@ -27,10 +30,8 @@ class ShareWriter {
   uint32_t next_count() const { return manifests_; }
   /// Whether the head has all that is wanted and all that was stored.
   bool is_idle() const;
-  /// What the names of one writer's blobs have in common.
-  static uint64_t mark_of(const BlobId& blob) { return blob.serial / DumpSeries::max_count; }
-  uint64_t mark() const { return mark_of(series_.manifest(readout_, drawn_, 0)); }
-  bool has_written(const BlobId& manifest) const { return mark_of(manifest) == mark(); }
+  uint64_t mark() const { return WriterOverlaps::mark_of(series_.manifest(readout_, drawn_, 0)); }
+  bool has_written(const BlobId& manifest) const { return WriterOverlaps::mark_of(manifest) == mark(); }
   FreshBlobs& blobs() { return blobs_; }
 
  private:

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dump/dump_source.h"
-#include "dump/samples_by_link.h"
+#include "format/samples_by_link.h"
 #include "net/offloads.h"
 
 namespace pluck {

@@ -1,11 +1,37 @@
 #include "records/dump_cells.h"
 
+#include "format/writer_overlaps.h"
+
 namespace pluck {
 namespace {
 
 /// It takes a module of one of slices_of(), and fits the smallest cache of a SampleReader.
 constexpr uint64_t max_cell_bytes = 24U << 20;
 constexpr size_t cells_ahead = 64;
+
+/// Those that the manifests list on these links, less what a second writer has stored. Any of them may have
+/// the gaps of another's packs, so that counts only if all could be read.
+std::vector<Gap> gaps_in(std::span<const ManifestCache::Held> entries, size_t heads, LinkRange links,
+                         SampleRange samples) {
+  const bool has_all =
+      std::ranges::all_of(entries, [](const auto& entry) { return entry->outcome->has_value(); });
+  std::vector<Gap> gaps;
+  for (const ManifestCache::Held& entry : entries) {
+    if (const Result<DumpManifest>& manifest = entry->outcome.value()) {
+      std::ranges::copy_if(manifest->gaps, std::back_inserter(gaps), [&](const Gap& gap) {
+        return links.contains(gap.link) && gap.range.overlaps(samples);
+      });
+    }
+  }
+  for (const ManifestCache::Held& head : entries.first(has_all && !gaps.empty() ? heads : 0)) {
+    WriterOverlaps overlaps(head->blob.id, head->outcome->value());
+    for (const ManifestCache::Held& entry : entries) {
+      overlaps.visit(entry->blob.id, entry->outcome->value());
+    }
+    take_out_stored(gaps, overlaps.stored());
+  }
+  return gaps_within(samples, gaps);
+}
 
 }  // namespace
 
@@ -103,6 +129,7 @@ bool DumpCells::has_heads(Pending& pending) {
 }
 
 void DumpCells::open_earlier(Pending& pending) {
+  pending.heads = pending.manifests.size();
   for (ManifestCache::Held head : std::vector(pending.manifests)) {
     if (head->forerunner) {
       head = pending.manifests.emplace_back(head->forerunner);
@@ -134,10 +161,10 @@ void DumpCells::name_packs(Pending& pending) {
         record.packs.push_back(listed.pack);
       }
     }
-    if (pending.cell.whole->dump->has_more_gaps) {
-      std::ranges::copy_if(gaps_within(pending.samples, manifest->gaps), std::back_inserter(record.missing),
-                           [&](const Gap& gap) { return pending.links.contains(gap.link); });
-    }
+  }
+  if (pending.cell.whole->dump->has_more_gaps) {
+    std::ranges::copy(gaps_in(pending.manifests, pending.heads, pending.links, pending.samples),
+                      std::back_inserter(record.missing));
   }
   merge_gaps(record.missing);
 }

@@ -33,6 +33,7 @@ class DumpCells {
     LinkRange links;
     SampleRange samples;
     std::vector<ManifestCache::Held> manifests;  ///< The heads, and then the earlier ones that those name.
+    size_t heads = 0;
     size_t arrived = 0;
 
     bool has_all();

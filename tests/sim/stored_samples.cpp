@@ -1,6 +1,6 @@
 #include "sim/stored_samples.h"
 
-#include "dump/share_writer.h"
+#include "format/writer_overlaps.h"
 #include "log/dumps.h"
 
 namespace pluck::sim {
@@ -44,7 +44,7 @@ void StoredSamples::note_open(const OpenDump& dump) {
 std::vector<Gap> StoredSamples::not_missed_before(BlobId pack, const Gap& gap, const Volume& volume) const {
   SampleSet left{{gap.range}};
   for (const auto& [id, bytes] : copies_.sent(volume.manifests)) {
-    if (!copies_.was_sent_before(id, pack) || ShareWriter::mark_of(id) == ShareWriter::mark_of(pack)) {
+    if (!copies_.was_sent_before(id, pack) || WriterOverlaps::mark_of(id) == WriterOverlaps::mark_of(pack)) {
       continue;
     }
     for (const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();

@@ -1,10 +1,10 @@
 // Readout and storage nodes in the simulator, with a stand-in for the leader that orders one share.
 #pragma once
 
-#include "dump/samples_by_link.h"
 #include "format/dump_messages.h"
 #include "format/piece_store.h"
 #include "format/readout_messages.h"
+#include "format/samples_by_link.h"
 #include "readout/readout_node.h"
 #include "unit/ring/heap_rings.h"
 #include "unit/storage/simulated_storage.h"

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "blob/dump_places.h"
 #include "dump/share_gaps.h"
@@ -414,7 +413,6 @@ TEST(Dump, KeepsWhatTheFirstPassHadAndTheSecondMissed) {
   EXPECT_THAT(rig.check(), is_only_a_mark());
 }
 
-/// It is expected to fail.
 TEST(Dump, KeepsWhatTheFirstPassHadThoughItsListOfGapsIsCut) {
   DumpRig rig;
   rig.most_gaps = 1;
@@ -424,9 +422,7 @@ TEST(Dump, KeepsWhatTheFirstPassHadThoughItsListOfGapsIsCut) {
   rig.loop.run_for(2500ms);
   start_storage(rig);
   ASSERT_TRUE(rig.gets_two_copies());
-  const ShareContents& contents = *rig.share->contents;
-  const bool hides_nothing = !contents.has_more_gaps && testing::Value(contents.gaps, is_only_a_mark());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hides_nothing) << "bug 1360: a gap hides stored samples", "bug 1360");
+  EXPECT_THAT(rig.check(), is_only_a_mark());
 }
 
 TEST(Dump, ListsWhatBothPassesMissed) {
@@ -440,8 +436,10 @@ TEST(Dump, ListsWhatBothPassesMissed) {
   start_storage(rig);
   ASSERT_TRUE(rig.gets_two_copies());
   const SampleRange both{window.begin + 1050, window.begin + 1100};
-  ASSERT_EQ(rig.share->contents->gaps.size(), 1);
-  EXPECT_EQ(rig.share->contents->gaps.front().range & both, both);
+  const std::vector<Gap>& gaps = rig.share->contents->gaps;
+  ASSERT_EQ(gaps.size(), 2);
+  EXPECT_THAT(std::vector{gaps.front()}, is_only_a_mark());
+  EXPECT_EQ(gaps.back().range & both, both);
 }
 
 TEST(Dump, AwaitsTheFirstPassIfTheSecondHasCoveredAllWithAGap) {
@@ -476,7 +474,6 @@ TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsWriterRestarts) {
   EXPECT_THAT(rig.share->contents->gaps, testing::ElementsAre(Field(&Gap::reason, GapReason::link_gap)));
 }
 
-/// It is expected to fail.
 TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsHostRebootsAgain) {
   DumpRig rig;
   begin_second_pass(rig);
@@ -487,7 +484,19 @@ TEST(Dump, IsNotCompleteInATimeOfEarlierRingsThoughItsHostRebootsAgain) {
   rig.cut_power();
   rig.restore_power();
   ASSERT_TRUE(rig.gets_two_copies());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rig.check().empty()) << "bug 1454: the mark is gone", "bug 1454");
+  EXPECT_THAT(rig.check(), is_only_a_mark());
+}
+
+TEST(Dump, KeepsItsMarkIfItsHostRebootsAgainBeforeItsEnd) {
+  DumpRig rig;
+  begin_second_pass(rig);
+  start_storage(rig);
+  rig.loop.run_for(6s);
+  ASSERT_FALSE(rig.share->contents);
+  rig.cut_power();
+  rig.restore_power();
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), testing::Contains(Field(&Gap::range, testing::Property(&SampleRange::size, 1))));
 }
 
 /// A manifest is on its way to the disk at some of these moments.

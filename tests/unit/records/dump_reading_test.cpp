@@ -103,6 +103,33 @@ class DumpTest : public testing::Test, public FakeLog {
             .dump = std::make_shared<DumpEntry>(entry)};
   }
 
+  /// Two writers have each stored samples 0 to 100 of link 0, but for their gaps. The log lists one sample.
+  Record write_two_passes(const Gap& of_first, const Gap& of_second) {
+    const LinkStretch all{{{{LinkId{0}, LinkId{1}}}}, samples(0, 100)};
+    const auto store_as = [&](const DumpManifest& manifest, uint64_t writer) {
+      BlobRef blob = blobs.add(encode(manifest, stored_version));
+      const Bytes bytes = blobs.blobs.at(blob.id);
+      blob.id = DumpSeries{1}.manifest(0, writer, 0);
+      blobs.blobs.emplace(blob.id, bytes);
+      return blob;
+    };
+    DumpManifest joined{.covered = {all}};
+    for (const auto& [writer, gap] : {std::pair(1, of_first), std::pair(2, of_second)}) {
+      DumpManifest pass{.covered = {all}};
+      add_pack(pass, all, {gap});
+      joined.earlier.push_back({pass.own_range(), store_as(pass, writer), true});
+    }
+    DumpEntry entry;
+    entry.manifests = {joined.as_head(store_as(joined, 3))};
+    entry.has_more_gaps = true;
+    Record made{.accepted = dump(9),
+                .saved = true,
+                .missing = {{LinkId{0}, samples(0, 1)}},
+                .dump = std::make_shared<DumpEntry>(entry)};
+    made.excerpt.links = all.links;
+    return made;
+  }
+
   void write_record(uint64_t number) {
     std::erase_if(dumps.open,
                   [&](const OpenDump& open) { return number_of(open.accepted.trigger) == number; });
@@ -152,6 +179,14 @@ class DumpTest : public testing::Test, public FakeLog {
     needed_for[manifest.packs.back().pack.blob.id] = stretch;
   }
 };
+
+TEST_F(DumpTest, ACutListOfGapsGetsOnlyThoseThatBothPassesHave) {
+  StrictSink sink(detector);
+  ASSERT_TRUE(read({write_two_passes({LinkId{0}, samples(10, 40)}, {LinkId{0}, samples(30, 60)})}, sink));
+  EXPECT_THAT(sink.prepared.at(0).missing,
+              ElementsAre(Gap{LinkId{0}, samples(0, 1)}, Gap{LinkId{0}, samples(30, 40)}));
+  EXPECT_THAT(sink.ended, ElementsAre(9));
+}
 
 TEST_F(DumpTest, AnyExcerptHasExactlyItsSamplesButForGapsAndLostBlobs) {
   std::mt19937 random(1);

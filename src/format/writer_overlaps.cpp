@@ -1,17 +1,16 @@
-#include "dump/writer_overlaps.h"
+#include "format/writer_overlaps.h"
 
-#include "dump/share_writer.h"
+#include "format/share_messages.h"
 
 namespace pluck {
 
-WriterOverlaps::WriterOverlaps(const ManifestChain::Head& head) {
-  const DumpManifest& last = head.manifest;
+WriterOverlaps::WriterOverlaps(const BlobId& head, const DumpManifest& last) {
   if (!last.gaps.empty()) {
-    may_list_[ShareWriter::mark_of(head.blob.id)].add(last.own_range());
+    may_list_[mark_of(head)].add(last.own_range());
   }
   for (const EarlierManifest& each : last.earlier) {
     if (each.has_gaps) {
-      may_list_[ShareWriter::mark_of(each.blob.id)].add(each.range);
+      may_list_[mark_of(each.blob.id)].add(each.range);
     }
   }
   has_contested_ = std::ranges::any_of(
@@ -20,7 +19,7 @@ WriterOverlaps::WriterOverlaps(const ManifestChain::Head& head) {
 
 bool WriterOverlaps::is_contested(const BlobId& manifest, SampleRange range) const {
   return std::ranges::any_of(may_list_, [&](const auto& writer) {
-    return writer.first != ShareWriter::mark_of(manifest) && writer.second.overlaps(range);
+    return writer.first != mark_of(manifest) && writer.second.overlaps(range);
   });
 }
 
@@ -58,6 +57,23 @@ SamplesByLink WriterOverlaps::stored() const {
     }
   }
   return all;
+}
+
+SamplesByLink take_out_stored(std::vector<Gap>& gaps, const SamplesByLink& stored) {
+  SamplesByLink listed;
+  for (const Gap& gap : std::exchange(gaps, {})) {
+    const auto found = stored.sets().find(gap.link);
+    if (found == stored.sets().end() || gap.range.size() == 1 || !found->second.overlaps(gap.range)) {
+      gaps.push_back(gap);
+      continue;
+    }
+    listed.add(gap.link, gap.range);
+    for (const SampleSet left = SampleSet{{gap.range}} - found->second;
+         const SampleRange part : left.ranges) {
+      gaps.push_back({gap.link, part, gap.reason});
+    }
+  }
+  return listed;
 }
 
 }  // namespace pluck

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dump/manifest_chain.h"
+#include "format/samples_by_link.h"
 
 namespace pluck {
 
@@ -11,8 +11,12 @@ namespace pluck {
 class WriterOverlaps {
  public:
   WriterOverlaps() = default;
-  explicit WriterOverlaps(const ManifestChain::Head& head);
+  WriterOverlaps(const BlobId& head, const DumpManifest& last);
 
+  /// What the names of one writer's blobs have in common.
+  static uint64_t mark_of(const BlobId& blob) { return blob.serial / DumpSeries::max_count; }
+
+  bool has_contested() const { return has_contested_; }
   /// Whether that manifest must be visited, as must all that have gaps.
   bool is_contested(const BlobId& manifest, SampleRange range) const;
   void visit(const BlobId& id, const DumpManifest& manifest);
@@ -36,5 +40,9 @@ class WriterOverlaps {
   std::vector<Contested> contested_;
   std::vector<WithGaps> with_gaps_;
 };
+
+/// Takes the stored samples out of the gaps, and returns the gaps that had any. A gap of one sample stays,
+/// since it may be the mark of a time that came twice.
+SamplesByLink take_out_stored(std::vector<Gap>& gaps, const SamplesByLink& stored);
 
 }  // namespace pluck

@@ -1,4 +1,4 @@
-#include "dump/samples_by_link.h"
+#include "format/samples_by_link.h"
 
 namespace pluck {
 
