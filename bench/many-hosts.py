@@ -38,7 +38,7 @@ links_per_module = 10
 channels = {channels}
 sample_period_ns = {period_ns}
 buffer_s = {buffer_s}
-
+{hold}
 [cluster]
 base_port = {base_port}
 layout = "striped"
@@ -57,7 +57,7 @@ LEADER_THREADS = {
 def write_config(
     cluster: OwnCluster, options: argparse.Namespace, control: Sequence[str], data: Sequence[str]
 ) -> None:
-    text = PATTERN.format(**vars(options))
+    text = PATTERN.format(**vars(options), hold=f"hold_s = {options.hold_s}\n" if options.hold_s else "")
     cluster.config.write_text(text + striped_hosts(control, data, options.racks))
     cluster.text("credentials")
 
@@ -95,13 +95,15 @@ def await_health(cluster: OwnCluster) -> Any:
 def play(cluster: OwnCluster, bench_options: Sequence[str], figures_file: Path | None) -> Any:
     """The figures of one trial, which may have failed its checks."""
     bench = cluster.command("bench", "--json", *bench_options)
+    began = time.time()
     printed = subprocess.run(bench, stdout=subprocess.PIPE, text=True, check=False).stdout
     if not printed:
         sys.exit("`pluck bench` gave no figures")
+    lines = [json.loads(line) for line in printed.splitlines()]
     if figures_file:
         with figures_file.open("a") as file:
-            file.write(printed)
-    last = json.loads(printed.splitlines()[-1])
+            file.writelines(json.dumps(line | {"began_s": began}) + "\n" for line in lines)
+    last = lines[-1]
     return last.get("trial", last)
 
 
@@ -259,6 +261,7 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
         shape = dict(hosts=hosts, modules=600, channels=1, period_ns=period_ns, buffer_s=10, base_port=15000)
         for name, usual in shape.items():
             each.add_argument(f"--{name.replace('_', '-')}", type=int, default=usual, help="(%(default)s)")
+        each.add_argument("--hold-s", type=float, help="(Pluck's default)")
     for each in (alone, cold, up):
         each.add_argument(
             "--control-cores", metavar="LIST", help="for the control hosts, as taskset takes it"
