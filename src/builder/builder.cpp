@@ -164,6 +164,7 @@ class Builder : public Machine {
                       {"parts_total", static_cast<double>(maker_.parts_made())},
                       {"parts_taken_over_total", static_cast<double>(batches_.parts_taken_over())},
                       {"credit_bytes", static_cast<double>(fetcher_.cap_bytes())},
+                      {"wide_window_bytes", static_cast<double>(fetcher_.wide_bytes())},
                       {"fetched_bytes_total", static_cast<double>(fetcher_.bytes_fetched())}};
     if (!blobs_->can_store(BlobKind::pack)) {
       report.alarms.emplace_back("fewer than two storage nodes take its packs");

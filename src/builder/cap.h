@@ -22,6 +22,8 @@ class Cap {
   explicit Cap(uint64_t fixed) : fixed_(fixed) {}
 
   uint64_t bytes() const;
+  bool is_fixed() const { return fixed_ > 0; }
+  bool has_network() const { return has_network_; }
   bool allows(JobClass job_class, uint64_t bytes) const;
 
   struct GiveBack {

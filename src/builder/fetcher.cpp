@@ -14,6 +14,14 @@ uint64_t wire_bytes(const Request& request) {
   return request.bytes + request.bytes / 16 + 160;
 }
 
+/// Whether a readout node on another host has a builder beside it.
+bool takes_over(const Config& config, const Node& self) {
+  return std::ranges::any_of(config.nodes_of(Role::readout), [&](const Node& node) {
+    return node.host != self.host &&
+           std::ranges::count(config.nodes_of(Role::builder), node.host, &Node::host) > 0;
+  });
+}
+
 void hand_back(const Pending& pending) {
   pending.hand_back();
   pending.draft->pass_on_if_complete();
@@ -29,29 +37,24 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
       offloads_(world, most_readings_at_once),
       request_list_(config),
       cap_(config.credit_bytes),
+      wide_(readouts.size(), takes_over(config, self)),
       open_(readouts.size()) {
   for (const Node& node : config.nodes_of(Role::readout)) {
-    const bool has_builder = std::ranges::count(config.nodes_of(Role::builder), node.host, &Node::host) > 0;
-    sources_.push_back(
-        {.is_on_own_host = node.host == self.host, .is_uncapped = has_builder && config.credit_bytes == 0});
+    is_on_own_host_.push_back(node.host == self.host);
   }
 }
 
 void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft, Worker worker) {
   const uint64_t remote_bytes = std::clamp(cap_.bytes() / 4, least_request_bytes, most_request_bytes);
   const JobClass job_class = draft->job().job_class;
-  const auto skips_cap = [&](uint32_t readout) {
-    return sources_[readout].is_uncapped && !is_bulk(job_class);
-  };
-  std::vector<Request> requests = request_list_.of(*draft, [&](uint32_t readout) {
-    return sources_[readout].is_on_own_host || skips_cap(readout) ? most_request_bytes : remote_bytes;
-  });
+  std::vector<Request> requests = request_list_.of(
+      *draft, [&](uint32_t readout) { return is_on_own_host_[readout] ? most_request_bytes : remote_bytes; });
   // Samples that are all in the rings need no claim, no wait and no verdict, so their node is not woken.
   std::vector<RingReading::Read> reads;
   for (Request& request : std::exchange(requests, {})) {
     const uint32_t readout = request.readout;
     const bool is_near =
-        find_rings_ && sources_[readout].is_on_own_host && readouts_.use(readout) == Dialler::State::open;
+        find_rings_ && is_on_own_host_[readout] && readouts_.use(readout) == Dialler::State::open;
     if (std::shared_ptr<const LocalRings> rings = is_near ? find_rings_(readout) : nullptr) {
       RingReading::Read& read = reads.emplace_back(std::move(request), std::move(rings));
       read.reply.pieces.assign(read.request.pieces.size(), PieceContents{});
@@ -66,19 +69,15 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft, Worker worker) {
   for (Request& request : requests) {
     Pending pending{draft, std::move(request)};
     const Dialler::State state = readouts_.use(pending.request.readout);
-    const bool is_on_own_host = sources_[pending.request.readout].is_on_own_host;
+    const bool is_on_own_host = is_on_own_host_[pending.request.readout];
     if (is_on_own_host && state == Dialler::State::open) {
       ask(std::move(pending));
     } else if (is_on_own_host || state == Dialler::State::unreached) {
       pending.hand_back();
     } else {
       pending.delivery = Delivery::compressed;
-      if (state == Dialler::State::open && skips_cap(pending.request.readout)) {
-        ask(std::move(pending));
-      } else {
-        waiting_[job_class].push_back(std::move(pending));
-        timer_.start(world_.now());
-      }
+      waiting_[job_class].push_back(std::move(pending));
+      timer_.start(world_.now());
     }
   }
   if (!reads.empty()) {
@@ -128,10 +127,17 @@ Instant Fetcher::step() {
       timer_.stop();
     }
   }
-  for (const JobClass job_class : all_classes) {
-    ask_what_cap_allows(job_class, now);
+  wide_.step(now);
+  const bool yields = cap_.has_network() && now < wide_.busy_until();
+  if (!yields) {
+    for (const JobClass job_class : all_classes) {
+      ask_what_cap_allows(job_class, now);
+    }
   }
-  return timer_.due();
+  if (!cap_.is_fixed()) {
+    ask_through_wide_window(now);
+  }
+  return std::min(timer_.due(), yields && has_waiting() ? wide_.busy_until() : never);
 }
 
 bool Fetcher::has_waiting() const {
@@ -152,6 +158,37 @@ void Fetcher::ask_what_cap_allows(JobClass job_class, Instant now) {
       next->loan = cap_.lend(job_class, wire_bytes(next->request));
       ask(std::move(*next));
       next = waiting.erase(next);
+    }
+  }
+}
+
+/// The window goes to the source of the first request that waits. Its holder gets more only while no other
+/// source is wanted, so that the turn ends.
+void Fetcher::ask_through_wide_window(Instant now) {
+  const auto is_open = [this](const Pending& pending) {
+    return world_.is_open(readouts_.peer(pending.request.readout));
+  };
+  const auto is_rival = [&](const Pending& pending) {
+    return pending.request.readout != wide_.holder() && is_open(pending);
+  };
+  if (wide_.holder() && std::ranges::any_of(all_classes, [&](JobClass job_class) {
+        return std::ranges::any_of(waiting_[job_class], is_rival);
+      })) {
+    return;
+  }
+  for (const JobClass job_class : all_classes) {
+    std::list<Pending>& waiting = waiting_[job_class];
+    for (auto next = waiting.begin(); next != waiting.end();) {
+      const Request& request = next->request;
+      if (wide_.holder().value_or(request.readout) != request.readout || !is_open(*next)) {
+        ++next;
+      } else if (wide_.allows(request.readout, request.bytes, now)) {
+        next->wide_loan = wide_.lend(request.readout, request.bytes, now);
+        ask(std::move(*next));
+        next = waiting.erase(next);
+      } else {
+        return;
+      }
     }
   }
 }
@@ -201,6 +238,7 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
 void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
   const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout));
+  wide_.on_reply(request.readout, request.bytes, world_.now());
   cap_.on_reply({request.bytes, world_.now() - pending.sent,
                  counters ? std::optional(counters->least_round_trip) : std::nullopt});
 }

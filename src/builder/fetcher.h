@@ -16,9 +16,8 @@ namespace pluck {
 ///
 /// Samples on the builder's own host are copied from the rings if they are there, and otherwise asked for at
 /// once. Other hosts send theirs compressed. Requests to them go out as the Cap allows, earlier classes first
-/// and sources in shuffled order, and no source gets more than half of the cap. A host with a builder of its
-/// own is asked only for parts that are taken over. Those are urgent, rare and have one source each, so
-/// unless they are bulk they go out at once and are left to TCP.
+/// and sources in shuffled order, and no source gets more than half of the cap. Of what then still waits, one
+/// source at a time is asked for as much as the WideWindow allows.
 ///
 /// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
 /// node that is silent, slow or wrong is disconnected, and its pieces are handed back, so it delays a part
@@ -37,18 +36,15 @@ class Fetcher {
 
   uint64_t bytes_fetched() const { return bytes_fetched_; }
   uint64_t cap_bytes() const { return cap_.bytes(); }
+  uint64_t wide_bytes() const { return cap_.is_fixed() ? 0 : wide_.bytes(); }
 
  private:
-  struct Source {
-    bool is_on_own_host = false;
-    bool is_uncapped = false;
-  };
-
   /// What is not in the rings is then asked for with the delivery `otherwise`.
   void read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<RingReading::Read> reads,
                   Worker worker, Delivery otherwise);
   bool has_waiting() const;
   void ask_what_cap_allows(JobClass job_class, Instant now);
+  void ask_through_wide_window(Instant now);
   void ask(Pending pending);
   bool receive(uint32_t readout, Fetched reply, const Bytes& payload);
   void tell_cap_of_reply(const Pending& pending);
@@ -58,11 +54,13 @@ class Fetcher {
   World& world_;
   Dialler& readouts_;
   FindRings find_rings_;
-  std::vector<Source> sources_;  ///< By readout node.
+  std::vector<bool> is_on_own_host_;  ///< By readout node.
   Offloads offloads_;
   std::vector<std::unique_ptr<PieceWriter>> idle_writers_;
   RequestList request_list_;
-  Cap cap_;  ///< It outlives the requests below, which hold loans of it.
+  /// These two outlive the requests below, which hold loans of them.
+  Cap cap_;
+  WideWindow wide_;
   ByClass<std::list<Pending>> waiting_;
   OpenRequests open_;
   CheckTimer timer_;

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "builder/cap.h"
 #include "builder/pack_draft.h"
 #include "builder/request_list.h"
+#include "builder/wide_window.h"
 
 namespace pluck {
 
@@ -14,7 +14,8 @@ struct Pending {
   Request request;
   Delivery delivery = Delivery::raw;
   Cap::Loan loan;
-  Instant turn_came = never;  ///< Since then it has been waiting for its source alone.
+  WideWindow::Loan wide_loan;  ///< Instead of that.
+  Instant turn_came = never;   ///< Since then it has been waiting for its source alone.
   Instant sent;
 
   JobClass job_class() const { return draft->job().job_class; }

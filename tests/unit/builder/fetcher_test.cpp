@@ -16,11 +16,12 @@ constexpr Duration tick = 50us;
 
 /// A builder's port on a switch, and behind it readout nodes that answer at once. Each has one module with
 /// samples of 8 bytes that do not shrink. The first `on_own_host` of them answer without crossing the
-/// network.
+/// network, and the first `with_builders` have builders of their own.
 class Port final : public World {
  public:
-  Port(uint32_t readouts, double bytes_per_second, uint32_t on_own_host = 0)
-      : config_{.detector = {readouts, 1, 4, 1us}, .nodes = place_nodes(readouts, on_own_host)},
+  Port(uint32_t readouts, double bytes_per_second, uint32_t on_own_host = 0, uint32_t with_builders = 0)
+      : config_{.detector = {readouts, 1, 4, 1us},
+                .nodes = place_nodes(readouts, on_own_host, with_builders)},
         rate_(bytes_per_second),
         readouts_(*this, config_.nodes_of(Role::readout), {}),
         fetcher(*this, config_, config_.nodes.back(), readouts_) {}
@@ -42,7 +43,10 @@ class Port final : public World {
         EXPECT_TRUE(fetcher.on_message(reply.peer.value, reply.message));
       }
       for (; !uplink_.empty() && uplink_.front().through_at <= now_; uplink_.pop_front()) {
-        enter_port(std::move(uplink_.front()));
+        enter_port(std::move(uplink_.front()), now_ + writing_ + round_trip);
+      }
+      for (; !sending_.empty() && sending_.begin()->first <= now_; sending_.erase(sending_.begin())) {
+        enter_port(std::move(sending_.begin()->second), sending_.begin()->first);
       }
       for (; !queue_.empty() && queue_.front().through_at <= now_; queue_.pop_front()) {
         EXPECT_TRUE(fetcher.on_message(queue_.front().peer.value, queue_.front().message));
@@ -50,6 +54,7 @@ class Port final : public World {
       fetcher.step();
       for (const Peer peer : std::exchange(closing_, {})) {
         std::erase_if(queue_, [&](const Reply& reply) { return reply.peer == peer; });
+        std::erase_if(uplink_, [&](const Reply& reply) { return reply.peer == peer; });
         readouts_.on_close(peer.value);
         fetcher.on_close(peer.value);
       }
@@ -96,8 +101,11 @@ class Port final : public World {
     Instant through_at;
   };
 
-  static std::vector<Node> place_nodes(uint32_t readouts, uint32_t on_own_host) {
-    std::vector<Node> nodes = sim_nodes({{Role::readout, readouts}, {Role::builder, 1}});
+  static std::vector<Node> place_nodes(uint32_t readouts, uint32_t on_own_host, uint32_t with_builders) {
+    std::vector<Node> nodes = sim_nodes({{Role::readout, readouts}, {Role::builder, 1 + with_builders}});
+    for (uint32_t index = 0; index < with_builders; ++index) {
+      nodes[readouts + index].host = nodes[index].host;
+    }
     for (Node& node : std::span(nodes).first(on_own_host)) {
       node.host = nodes.back().host;
     }
@@ -123,8 +131,14 @@ class Port final : public World {
     } else if (narrow.contains(peer)) {
       sent.through_at = (uplink_.empty() ? now_ : uplink_.back().through_at) + time_for(sent, narrow_rate);
       uplink_.push_back(std::move(sent));
+    } else if (source_rate > 0) {
+      Instant ready = now_ + round_trip;
+      ready += stutter > 0ns ? stutter - ready.time_since_epoch() % stutter : 0ns;
+      Instant& sent_at = source_free_at_[peer];
+      sent_at = std::max(sent_at, ready) + time_for(sent, source_rate);
+      sending_.emplace(sent_at, std::move(sent));
     } else {
-      enter_port(std::move(sent));
+      enter_port(std::move(sent), now_ + writing_ + round_trip);
     }
   }
 
@@ -132,8 +146,7 @@ class Port final : public World {
     return Duration{std::llround(1e9 * static_cast<double>(reply.message.payload.size()) / rate)};
   }
 
-  void enter_port(Reply reply) {
-    const Instant arrival = now_ + writing_ + round_trip;
+  void enter_port(Reply reply, Instant arrival) {
     reply.through_at = free_at_ = std::max(free_at_, arrival) + time_for(reply, rate_);
     longest_queue = std::max(longest_queue, static_cast<uint64_t>(seconds(free_at_ - arrival) * rate_));
     queue_.push_back(std::move(reply));
@@ -147,6 +160,8 @@ class Port final : public World {
   Instant free_at_;
   std::vector<Reply> loopback_;
   std::deque<Reply> uplink_;
+  std::multimap<Instant, Reply> sending_;
+  std::map<Peer, Instant> source_free_at_;
   std::deque<Reply> queue_;
   std::vector<Peer> closing_;
   JobNumber last_job_;
@@ -157,6 +172,10 @@ class Port final : public World {
   /// For each request. The builder reads nothing meanwhile.
   Duration time_to_write{};
   Duration round_trip{};
+  /// If set, each source sends through a port of its own at this rate.
+  double source_rate = 0;
+  /// Such sources then work only at multiples of this, and all at the same moment.
+  Duration stutter{};
   std::set<Peer> silent;
   /// Sources that share an uplink of `narrow_rate` bytes a second.
   std::set<Peer> narrow;
@@ -267,6 +286,112 @@ TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeQueuedRepliesLookLate) {
   }
   EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);
   EXPECT_TRUE(port.closed.empty());
+}
+
+/// Plays a job each `interval` for 2 s. Returns the most that were unfinished at once in the second half.
+size_t most_open_jobs(Port& port, JobClass job_class, uint32_t modules, int64_t bytes, Duration interval) {
+  size_t most = 0;
+  for (int64_t job = 1; job <= 2s / interval; ++job) {
+    port.fetch(job_class, modules, bytes);
+    port.run_for(interval);
+    most = job > 1s / interval ? std::max<size_t>(most, job - port.finished.size()) : 0;
+  }
+  return most;
+}
+
+TEST(Fetcher, ABuilderOnAMachineOfItsOwnCarriesItsShareOfTheFullDetectorAtThreeMilliseconds) {
+  for (const JobClass job_class : all_classes) {
+    for (const double rate : {125e6, 1250e6}) {
+      SCOPED_TRACE(rate);
+      Port port(10, rate);
+      port.source_rate = rate;
+      port.round_trip = 3ms;
+      EXPECT_EQ(most_open_jobs(port, job_class, 10, 530'000, 100ms), 0);
+      EXPECT_LE(port.longest_queue, shallow_queue);
+      EXPECT_TRUE(port.closed.empty());
+    }
+  }
+}
+
+TEST(Fetcher, PartsThatAreTakenOverFromAStutteringHostKeepUp) {
+  for (const JobClass job_class : all_classes) {
+    Port port(10, 125e6, 0, 10);
+    port.source_rate = 125e6;
+    port.round_trip = 2ms;
+    port.stutter = 30ms;
+    EXPECT_EQ(most_open_jobs(port, job_class, 1, 1'000'000, 80ms), 0);
+    EXPECT_TRUE(port.closed.empty());
+  }
+}
+
+TEST(Fetcher, RelievedHostsThatAnswerTogetherFitAShallowQueue) {
+  for (const JobClass job_class : all_classes) {
+    for (const uint32_t hosts : {2, 3, 9}) {
+      for (const Duration stutter : {0ms, 10ms}) {
+        for (const Duration round_trip : {50us, 3000us}) {
+          SCOPED_TRACE(testing::Message()
+                       << hosts << " hosts, " << stutter.count() << ", " << round_trip.count());
+          Port port(10, 125e6, 0, 10);
+          port.source_rate = 125e6;
+          port.round_trip = round_trip;
+          port.stutter = stutter;
+          EXPECT_EQ(most_open_jobs(port, job_class, hosts, 500'000, 125ms), 0);
+          EXPECT_LE(port.longest_queue, shallow_queue);
+        }
+      }
+    }
+  }
+}
+
+TEST(Fetcher, AFullPortOverflowsNoShallowQueue) {
+  for (const Duration round_trip : {50us, 1000us, 3000us}) {
+    SCOPED_TRACE(round_trip.count());
+    Port port(10, 125e6);
+    port.source_rate = 125e6;
+    port.round_trip = round_trip;
+    most_open_jobs(port, JobClass::bulk, 10, 200'000, 14ms);
+    EXPECT_GT(port.finished.size(), 80);
+    EXPECT_LE(port.longest_queue, shallow_queue);
+  }
+}
+
+TEST(Fetcher, SourcesThatAreFarFasterThanASlowPortOverflowNothing) {
+  for (const double rate : {2.5e6, 10e6, 22e6}) {
+    for (const Duration round_trip : {50us, 3000us}) {
+      SCOPED_TRACE(testing::Message() << rate << ", " << round_trip.count());
+      Port port(3, rate);
+      port.round_trip = round_trip;
+      most_open_jobs(port, JobClass::bulk, 3, 1'000'000, 250ms);
+      EXPECT_LE(port.longest_queue, shallow_queue);
+    }
+  }
+}
+
+TEST(Fetcher, ASilentHolderOfTheWideWindowHoldsUpNoOthersAndLosesIt) {
+  Port port(2, 125e6, 0, 2);
+  port.source_rate = 125e6;
+  port.round_trip = 3ms;
+  port.silent = {Peer{0}};
+  const JobNumber stuck = port.fetch(JobClass::normal, 1, 1'000'000);
+  port.run_for(10ms);
+  const JobNumber other = port.fetch(JobClass::normal, 2, 500'000);
+  port.run_for(600ms);
+  EXPECT_EQ(port.closed, port.silent);
+  EXPECT_EQ(length_of(port.finished.at(stuck).deferred), 1);
+  EXPECT_EQ(length_of(port.finished.at(other).deferred), 1);
+  const JobNumber later = port.fetch(JobClass::bulk, 2, 700'000);
+  port.run_for(15ms);
+  EXPECT_TRUE(port.finished.contains(later));
+}
+
+TEST(Fetcher, BulkWorkBehindANarrowUplinkIsNotAskedForFasterThanItCanCome) {
+  Port port(1, 125e6, 0, 1);
+  port.narrow = {Peer{0}};
+  port.narrow_rate = 2e5;
+  const JobNumber large = port.fetch(JobClass::bulk, 1, 4'000'000);
+  port.run_for(21s);
+  EXPECT_TRUE(port.closed.empty());
+  EXPECT_TRUE(port.finished.at(large).deferred.empty());
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "builder/cap.h"
+
+namespace pluck {
+
+/// Lets one source at a time owe more than the Cap allows (B1). Across a long path, or from a host that
+/// stutters, the cap alone would leave the port idle.
+///
+/// One source cannot cause an incast: its replies come one after another, no faster than its own port and its
+/// TCP send them. It holds the window until it has answered or is disconnected, so no second source can
+/// answer on top of it. While its replies fill the port, nothing else is to be asked for.
+///
+/// The window and the cap together are what the builder's port has been seen to pass on in 10 ms. That bounds
+/// how long a later request waits behind them, and it shuts the window behind a slow port.
+class WideWindow {
+ public:
+  /// A builder that `takes_over` the parts of other builders asks seldom and in a hurry. So it does not wait
+  /// to see how fast its port is.
+  WideWindow(size_t sources, bool takes_over);
+
+  uint64_t bytes() const { return port_bytes_; }
+  std::optional<uint32_t> holder() const { return turn_ ? std::optional(turn_->source) : std::nullopt; }
+  bool allows(uint32_t source, uint64_t bytes, Instant now) const;
+  /// Until then the holder's replies are filling the port.
+  Instant busy_until() const { return turn_ ? turn_->busy_until : Instant{}; }
+
+  struct GiveBack {
+    uint64_t bytes;
+    void operator()(WideWindow* window) const;
+  };
+  using Loan = std::unique_ptr<WideWindow, GiveBack>;
+  Loan lend(uint32_t source, uint64_t bytes, Instant now);
+
+  /// For every reply from another host.
+  void on_reply(uint32_t source, uint64_t bytes, Instant now);
+  /// Frees the window if its holder owes nothing.
+  void step(Instant now);
+
+ private:
+  struct Turn {
+    uint32_t source = 0;
+    Instant began;
+    Instant busy_until{};
+    uint64_t lent = 0;
+    uint64_t most_lent = 0;
+    uint64_t delivered = 0;
+    uint64_t best_burst = 0;
+  };
+  /// The replies that followed one within a short time.
+  struct Burst {
+    Instant ends{};
+    uint64_t bytes = 0;
+    uint64_t may_show = 0;  ///< A builder that was held up reads much at once, so each counts only so far.
+  };
+
+  uint64_t least_port_bytes_;
+  uint64_t port_bytes_;
+  std::vector<uint64_t> source_bytes_;  ///< What each can be trusted to deliver before it is overdue.
+  std::optional<Turn> turn_;
+  Burst burst_;
+};
+
+}  // namespace pluck
