@@ -238,7 +238,7 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
 void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
   const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout));
-  wide_.on_reply(request.readout, request.bytes, world_.now());
+  wide_.on_reply(request.readout, request.bytes, counters ? counters->least_round_trip : 0ns, world_.now());
   cap_.on_reply({request.bytes, world_.now() - pending.sent,
                  counters ? std::optional(counters->least_round_trip) : std::nullopt});
 }

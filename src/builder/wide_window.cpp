@@ -8,9 +8,9 @@ namespace pluck {
 namespace {
 
 /// The window is two bursts, so that one which arrives in a single burst shows that there is room for more.
-constexpr Duration burst_time = 5ms;
-constexpr Duration port_time = 2 * burst_time;
-/// About what a port of 1 Gbit/s passes on in that time.
+/// TCP may spread a burst over a round trip, so on a longer path that is its time.
+constexpr Duration least_burst_time = 5ms;
+/// About what a port of 1 Gbit/s passes on in two bursts.
 constexpr uint64_t first_bytes = 1U << 20;
 /// A holder gets further loans for this long, so that every turn ends and is judged.
 constexpr Duration open_time = peer_patience / 5;
@@ -48,7 +48,8 @@ void WideWindow::GiveBack::operator()(WideWindow* window) const {
   window->turn_->lent -= bytes;
 }
 
-void WideWindow::on_reply(uint32_t source, uint64_t bytes, Instant now) {
+void WideWindow::on_reply(uint32_t source, uint64_t bytes, Duration round_trip, Instant now) {
+  const Duration burst_time = std::max(least_burst_time, round_trip);
   if (now >= burst_.ends) {
     burst_ = {now + burst_time, 0, port_bytes_ + port_bytes_ / 4 + Cap::least / 2};
   } else {
@@ -64,7 +65,7 @@ void WideWindow::on_reply(uint32_t source, uint64_t bytes, Instant now) {
   // holder's.
   if (source == turn_->source || now < turn_->busy_until) {
     turn_->busy_until =
-        now + 2 * port_time * static_cast<int64_t>(bytes) / static_cast<int64_t>(port_bytes_ + Cap::least);
+        now + 4 * burst_time * static_cast<int64_t>(bytes) / static_cast<int64_t>(port_bytes_ + Cap::least);
   }
 }
 

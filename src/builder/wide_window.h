@@ -15,8 +15,9 @@ namespace pluck {
 /// TCP send them. It holds the window until it has answered or is disconnected, so no second source can
 /// answer on top of it. While its replies fill the port, nothing else is to be asked for.
 ///
-/// The window and the cap together are what the builder's port has been seen to pass on in 10 ms. That bounds
-/// how long a later request waits behind them, and it shuts the window behind a slow port.
+/// The window and the cap together are what the builder's port has been seen to pass on in 10 ms, or in two
+/// round trips. That bounds how long a later request waits behind them, and it shuts the window behind a slow
+/// port.
 class WideWindow {
  public:
   /// A builder that `takes_over` the parts of other builders asks seldom and in a hurry. So it does not wait
@@ -36,8 +37,8 @@ class WideWindow {
   using Loan = std::unique_ptr<WideWindow, GiveBack>;
   Loan lend(uint32_t source, uint64_t bytes, Instant now);
 
-  /// For every reply from another host.
-  void on_reply(uint32_t source, uint64_t bytes, Instant now);
+  /// For every reply from another host. `round_trip` is the least of its connection.
+  void on_reply(uint32_t source, uint64_t bytes, Duration round_trip, Instant now);
   /// Frees the window if its holder owes nothing.
   void step(Instant now);
 

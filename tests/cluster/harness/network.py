@@ -7,6 +7,8 @@ import json
 import os
 import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -75,6 +77,28 @@ class Network:
         queue = f"qdisc add dev {device} root tbf rate {mbit}mbit burst 16000 limit 256000\n"
         self._run(place, ["tc", "-batch", "-"], queue)
         return lambda: self._run(place, ["tc", "-batch", "-"], f"qdisc del dev {device} root\n")
+
+    def delay(self, host, round_trip_s):
+        """Puts the host at the end of a long cable, for good."""
+        if not os.path.exists("/dev/net/tun"):
+            pytest.skip("a delay needs /dev/net/tun")
+        port = self._port(host)
+        near, far, bridge = f"{port}near", f"{port}far", f"{port}end"
+        program = [sys.executable, "-I", Path(__file__).with_name("delay_line.py")]
+        cable = self._holders[f"cable of {host}"] = subprocess.Popen(
+            [*self.enter("switch"), *program, near, far, str(round_trip_s / 2)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            start_new_session=True,
+        )
+        assert cable.stdout.readline()
+        self._ip(
+            "switch",
+            f"link add name {bridge} up type bridge",
+            f"link set dev {port} master {bridge}",
+            f"link set dev {far} master {bridge} up",
+            f"link set dev {near} master switch up",
+        )
 
     def dropped_share(self, host):
         """Of the packets for a host that is throttled."""
