@@ -39,6 +39,7 @@ WideWindow::Loan WideWindow::lend(uint32_t source, uint64_t bytes, Instant now) 
     turn_ = {source, now};
   }
   turn_->lent += bytes;
+  turn_->largest_loan = std::max(turn_->largest_loan, bytes);
   turn_->most_lent = std::max(turn_->most_lent, turn_->lent);
   return {this, GiveBack{bytes}};
 }
@@ -64,8 +65,8 @@ void WideWindow::on_reply(uint32_t source, uint64_t bytes, Duration round_trip, 
   // If the next reply comes by then, the port is at least half full. Other sources' may lie between the
   // holder's.
   if (source == turn_->source || now < turn_->busy_until) {
-    turn_->busy_until =
-        now + 4 * burst_time * static_cast<int64_t>(bytes) / static_cast<int64_t>(port_bytes_ + Cap::least);
+    turn_->busy_until = now + 4 * burst_time * static_cast<int64_t>(turn_->largest_loan) /
+                                  static_cast<int64_t>(port_bytes_ + Cap::least);
   }
 }
 

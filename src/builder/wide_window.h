@@ -49,6 +49,7 @@ class WideWindow {
     Instant busy_until{};
     uint64_t lent = 0;
     uint64_t most_lent = 0;
+    uint64_t largest_loan = 0;
     uint64_t delivered = 0;
     uint64_t best_burst = 0;
   };
