@@ -13,7 +13,7 @@ file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 if(PLUCK_TESTS)
   enable_testing()
   file(GLOB test_parts CONFIGURE_DEPENDS tests/*/CMakeLists.txt examples/ring_writer/CMakeLists.txt
-       bench/CMakeLists.txt)
+       bench/CMakeLists.txt bench/floor/CMakeLists.txt)
 endif()
 foreach(part IN LISTS parts test_parts)
   cmake_path(GET part PARENT_PATH folder)

@@ -8,7 +8,7 @@ namespace pluck {
 namespace {
 
 /// The window is two bursts, so that one which arrives in a single burst shows that there is room for more.
-/// TCP may spread a burst over a round trip, so on a longer path that is its time.
+/// On a long path a burst lasts two round trips, since it takes two rounds of the cap to show that.
 constexpr Duration least_burst_time = 5ms;
 /// About what a port of 1 Gbit/s passes on in two bursts.
 constexpr uint64_t first_bytes = 1U << 20;
@@ -23,8 +23,8 @@ uint64_t shown_by(uint64_t burst) {
 }  // namespace
 
 WideWindow::WideWindow(size_t sources, bool takes_over)
-    : least_port_bytes_(takes_over ? Cap::least : 0),
-      port_bytes_(takes_over ? first_bytes : 0),
+    : least_port_bytes_(takes_over ? first_bytes : 0),
+      port_bytes_(least_port_bytes_),
       source_bytes_(sources, first_bytes) {}
 
 bool WideWindow::allows(uint32_t source, uint64_t bytes, Instant now) const {
@@ -50,7 +50,7 @@ void WideWindow::GiveBack::operator()(WideWindow* window) const {
 }
 
 void WideWindow::on_reply(uint32_t source, uint64_t bytes, Duration round_trip, Instant now) {
-  const Duration burst_time = std::max(least_burst_time, round_trip);
+  const Duration burst_time = std::max(least_burst_time, 2 * round_trip);
   if (now >= burst_.ends) {
     burst_ = {now + burst_time, 0, port_bytes_ + port_bytes_ / 4 + Cap::least / 2};
   } else {

@@ -15,13 +15,13 @@ namespace pluck {
 /// TCP send them. It holds the window until it has answered or is disconnected, so no second source can
 /// answer on top of it. While its replies fill the port, nothing else is to be asked for.
 ///
-/// The window and the cap together are what the builder's port has been seen to pass on in 10 ms, or in two
+/// The window and the cap together are what the builder's port has been seen to pass on in 10 ms, or in four
 /// round trips. That bounds how long a later request waits behind them, and it shuts the window behind a slow
 /// port.
 class WideWindow {
  public:
-  /// A builder that `takes_over` the parts of other builders asks seldom and in a hurry. So it does not wait
-  /// to see how fast its port is.
+  /// A builder that `takes_over` the parts of other builders hears only from hosts that are sick, which show
+  /// nothing of its port. So it takes that for one of 1 Gbit/s at least.
   WideWindow(size_t sources, bool takes_over);
 
   uint64_t bytes() const { return port_bytes_; }

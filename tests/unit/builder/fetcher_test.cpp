@@ -324,6 +324,28 @@ TEST(Fetcher, PartsThatAreTakenOverFromAStutteringHostKeepUp) {
   }
 }
 
+TEST(Fetcher, AHostThatTricklesLeavesTheWindowWideForTheNext) {
+  Port port(2, 125e6, 0, 2);
+  port.source_rate = 5e6;
+  port.round_trip = 2ms;
+  most_open_jobs(port, JobClass::bulk, 1, 400'000, 100ms);
+  port.source_rate = 125e6;
+  port.stutter = 30ms;
+  const JobNumber job = port.fetch(JobClass::bulk, 1, 1'000'000);
+  port.run_for(45ms);
+  EXPECT_TRUE(port.finished.contains(job));
+}
+
+TEST(Fetcher, TheWideWindowOpensOnAnyPath) {
+  for (const Duration round_trip : {1ms, 5ms, 8ms, 20ms}) {
+    Port port(10, 125e6);
+    port.source_rate = 125e6;
+    port.round_trip = round_trip;
+    most_open_jobs(port, JobClass::bulk, 10, 500'000, 250ms);
+    EXPECT_GT(port.fetcher.wide_bytes(), 500'000) << round_trip.count();
+  }
+}
+
 TEST(Fetcher, RelievedHostsThatAnswerTogetherFitAShallowQueue) {
   for (const JobClass job_class : all_classes) {
     for (const uint32_t hosts : {2, 3, 9}) {
