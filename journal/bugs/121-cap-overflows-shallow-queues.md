@@ -35,3 +35,5 @@ Large triggers may use all of it while their replies take little more than two r
 
 **Cost.** A builder that fetches from other hosts gets 128 KiB in each time of a reply: in the model 42 MB/s at 3 ms, and 26 at 5 ms, where it got up to 299. Such a cap [once refused 18 to 68%](../slow-hosts-and-hot-regions.md#machines-of-their-own) at 20 kHz.
 Those clusters need a builder on each readout host, as the profiles have, or a `credit_bytes` that suits their switch. Small triggers' parts that a builder takes over from a dead one stay outside the cap.
+
+That cost made the full detector miss its rate, and [the wide window](../the-wide-window.md) has since removed it.
