@@ -15,9 +15,9 @@ Incast takes several senders. So all sources but one share the cap of 128 KiB as
 | The window and the cap together are twice the most that came in 5 ms | Behind a slow port, one fast source overflows the queue by itself, and small triggers wait behind it |
 | Nobody else is asked while the holder's replies fill the port | The others' 128 KiB are lent again and again, and each round stays in the queue |
 | A source is trusted with what it delivers in 200 ms | A source behind a narrow uplink gets a window that it cannot answer before it is overdue, again and again |
-| A builder beside a readout node starts at 1 MiB | It pulls only from sick hosts, and would need five of their stutters to learn its port |
+| A builder that takes parts over has at least 1 MiB | It pulls only from sick hosts, and takes their slowness for its port's |
 
-The first two have mutations. The last two are reasoned, and their tests pass.
+The first two have mutations. The third is reasoned.
 
 ## What was tried
 
@@ -25,12 +25,13 @@ The first two have mutations. The last two are reasoned, and their tests pass.
 - **Pacing requests at the port's measured rate.** Not built. It is TCP's own job, and 24 variants had failed before.
 - **The pause followed the size of the last reply.** A part's last request is small, so the pause ended early, and the model's queue reached 336 kB of 256. The first guess was that the holder's first replies, which come out of the cap,
   started no pause. That was true, and mending it changed no figure. The pause now follows the largest request of the turn.
-- **A burst of 5 ms on any path.** TCP with BBR spreads a window over a round trip, so by reasoning the window would have shut on a path of 20 ms. A burst is now at least a round trip.
+- **A burst of 5 ms on any path.** TCP with BBR spreads a window over a round trip, so by reasoning the window would have shut on a path of 20 ms. It would also never have opened beyond 5 ms. A burst is now at least two round trips.
+- **A window that could shrink to 128 KiB on every builder.** The test below then took either 0.8 s or up to 4.8 s, and failed in 11 of 42 runs. The first guess was the machine's load average of 180, and giving the test more of the processor made it worse.
+  By arithmetic the slow runs had the smallest window, which a slow source leaves behind and from which bulk work cannot show that there is room for more. The trials on 20 machines had that rule.
 
 ## On one machine
 
 `test_taken_over_parts.py` pulls 16 MB from a host that is 20 ms away and runs for 10 ms in 40. The trigger waits 18.9 s with 972fa891, and the test allows 2.5.
-It once took 4.8 s, on three cores that it shared with another cluster and the simulator, at a load average of 180.
 
 In the model of `fetcher_test.cpp`, with ports of equal speed and samples that do not shrink, a builder on a machine of its own carries 53 MB/s at 3 ms in every class, and up to nine relieved hosts that answer together fit 256 kB.
 Sources of unlimited speed overflow nothing at a port of up to 22 MB/s. **A source that is much faster than a fast port is left to TCP,** and can lose packets as any lone connection can. That was not measured.
