@@ -26,8 +26,9 @@ The first two have mutations. The third is reasoned.
 - **The pause followed the size of the last reply.** A part's last request is small, so the pause ended early, and the model's queue reached 336 kB of 256. The first guess was that the holder's first replies, which come out of the cap,
   started no pause. That was true, and mending it changed no figure. The pause now follows the largest request of the turn.
 - **A burst of 5 ms on any path.** TCP with BBR spreads a window over a round trip, so by reasoning the window would have shut on a path of 20 ms. It would also never have opened beyond 5 ms. A burst is now at least two round trips.
-- **A window that could shrink to 128 KiB on every builder.** The test below then took either 0.8 s or up to 4.8 s, and failed in 11 of 42 runs. The first guess was the machine's load average of 180, and giving the test more of the processor made it worse.
-  By arithmetic the slow runs had the smallest window, which a slow source leaves behind and from which bulk work cannot show that there is room for more. The trials on 20 machines had that rule.
+- **A window that could shrink to 128 KiB on every builder.** A slow source leaves that behind, and by arithmetic bulk work can never show from there that there is room for more. The trials on 20 machines still had that rule.
+  It was found as a wrong guess at why the test below took up to 4.8 s in one run of four on an overloaded machine, for the test went on failing without it. `ss` then showed TCP itself as the limit, at 19 Mbit/s: the program that plays the long cable
+  waited for a processor nine times as long as it ran, and BBR took that for a narrow path. It now has real-time priority. The test's load and limit did not change.
 
 ## On one machine
 

@@ -42,5 +42,8 @@ def carry(this, that, delay_s):
 
 if __name__ == "__main__":
     taps = make_tap(sys.argv[1]), make_tap(sys.argv[2])
+    # A cable waits for no processor. TCP would take such waits for a narrow path, and slow down for long.
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     print(flush=True)
     carry(*taps, float(sys.argv[3]))
