@@ -17,7 +17,7 @@ Incast takes several senders. So all sources but one share the cap of 128 KiB as
 | A source is trusted with what it delivers in 200 ms | A source behind a narrow uplink gets a window that it cannot answer before it is overdue, again and again |
 | A builder that takes parts over has at least 1 MiB | It pulls only from sick hosts, and takes their slowness for its port's |
 
-The first two have mutations. The third is reasoned.
+The first three have mutations. A later check found [1500](bugs/1500-a-relieved-host-is-disconnected-for-waiting-its-turn.md), [1501](bugs/1501-a-narrow-source-is-trusted-with-too-much.md) and [what small triggers pay](bugs/1502-small-triggers-wait-for-the-wide-window.md).
 
 ## What was tried
 
@@ -35,7 +35,7 @@ The first two have mutations. The third is reasoned.
 `test_taken_over_parts.py` pulls 16 MB from a host that is 20 ms away and runs for 10 ms in 40. The trigger waits 18.9 s with 972fa891, and the test allows 2.5.
 
 In the model of `fetcher_test.cpp`, with ports of equal speed and samples that do not shrink, a builder on a machine of its own carries 53 MB/s at 3 ms in every class, and up to nine relieved hosts that answer together fit 256 kB.
-Sources of unlimited speed overflow nothing at a port of up to 22 MB/s. **A source that is much faster than a fast port is left to TCP,** and can lose packets as any lone connection can. That was not measured.
+Sources of unlimited speed overflow nothing at a port of up to 22 MB/s, unless the builder takes parts over: it then lets one source queue 1 MiB. **A source that is much faster than a fast port is left to TCP,** and can lose packets as any lone connection can. That was not measured.
 
 ## On 20 data machines
 

@@ -14,12 +14,13 @@ uint64_t wire_bytes(const Request& request) {
   return request.bytes + request.bytes / 16 + 160;
 }
 
-/// Whether a readout node on another host has a builder beside it.
-bool takes_over(const Config& config, const Node& self) {
-  return std::ranges::any_of(config.nodes_of(Role::readout), [&](const Node& node) {
-    return node.host != self.host &&
-           std::ranges::count(config.nodes_of(Role::builder), node.host, &Node::host) > 0;
-  });
+std::vector<bool> beside_other_builders(const Config& config, const Node& self) {
+  std::vector<bool> are_beside;
+  for (const Node& node : config.nodes_of(Role::readout)) {
+    are_beside.push_back(node.host != self.host &&
+                         std::ranges::count(config.nodes_of(Role::builder), node.host, &Node::host) > 0);
+  }
+  return are_beside;
 }
 
 void hand_back(const Pending& pending) {
@@ -34,10 +35,11 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
     : world_(world),
       readouts_(readouts),
       find_rings_(std::move(find_rings)),
+      is_taken_over_(beside_other_builders(config, self)),
       offloads_(world, most_readings_at_once),
       request_list_(config),
       cap_(config.credit_bytes),
-      wide_(readouts.size(), takes_over(config, self)),
+      wide_(readouts.size(), std::ranges::count(is_taken_over_, true) > 0),
       open_(readouts.size()) {
   for (const Node& node : config.nodes_of(Role::readout)) {
     is_on_own_host_.push_back(node.host == self.host);
@@ -152,7 +154,10 @@ void Fetcher::ask_what_cap_allows(JobClass job_class, Instant now) {
     const uint64_t owed = open_.bytes_owed(next->request.readout);
     if (owed > 0 ? owed + next->request.bytes > cap_.bytes() / 2
                  : !world_.is_open(readouts_.peer(next->request.readout))) {
-      next->turn_came = std::min(next->turn_came, now);
+      // Parts that are taken over go mostly through the wide window, so they wait for its turns and its size.
+      // That is no fault of their source.
+      const bool takes_turns = is_taken_over_[next->request.readout] && !cap_.is_fixed();
+      next->turn_came = takes_turns ? never : std::min(next->turn_came, now);
       ++next;
     } else {
       next->loan = cap_.lend(job_class, wire_bytes(next->request));

@@ -55,6 +55,7 @@ class Fetcher {
   Dialler& readouts_;
   FindRings find_rings_;
   std::vector<bool> is_on_own_host_;  ///< By readout node.
+  std::vector<bool> is_taken_over_;   ///< Likewise: it is on another host, which has a builder of its own.
   Offloads offloads_;
   std::vector<std::unique_ptr<PieceWriter>> idle_writers_;
   RequestList request_list_;

@@ -81,8 +81,11 @@ void WideWindow::step(Instant now) {
   }
   uint64_t& trusted = source_bytes_[turn.source];
   const Duration lasted = now - turn.began;
-  trusted = lasted > longest_turn ? turn.delivered * (longest_turn / 2 / 1ms) / (lasted / 1ms)
-                                  : std::max(trusted, 2 * turn.most_lent);
+  if (lasted > longest_turn) {
+    trusted = turn.delivered * (longest_turn / 2 / 1ms) / (lasted / 1ms);
+  } else if (2 * lasted <= longest_turn) {
+    trusted = std::max(trusted, 2 * turn.most_lent);
+  }
   trusted = std::clamp(trusted, Cap::least / 2, Cap::most);
 }
 

@@ -416,5 +416,45 @@ TEST(Fetcher, BulkWorkBehindANarrowUplinkIsNotAskedForFasterThanItCanCome) {
   EXPECT_TRUE(port.finished.at(large).deferred.empty());
 }
 
+TEST(Fetcher, RelievedHostsAreNotDisconnectedForWaitingTheirTurns) {
+  Port port(3, 125e6, 0, 3);
+  port.source_rate = 125e6;
+  port.round_trip = 2ms;
+  port.stutter = 150ms;
+  const JobNumber job = port.fetch(JobClass::normal, 3, 2'000'000);
+  port.run_for(2s);
+  EXPECT_TRUE(port.closed.empty());
+  EXPECT_TRUE(port.finished.at(job).deferred.empty());
+}
+
+TEST(Fetcher, NorForABacklogAtTheBuildersOwnPort) {
+  Port port(1, 10e6, 0, 1);
+  port.source_rate = 125e6;
+  const JobNumber job = port.fetch(JobClass::normal, 1, 8'000'000);
+  port.run_for(1s);
+  EXPECT_TRUE(port.closed.empty());
+  EXPECT_TRUE(port.finished.at(job).deferred.empty());
+}
+
+TEST(Fetcher, BulkWorkBehindANarrowUplinkMakesNoSmallTriggerOverdue) {
+  for (const double rate : {3e5, 5e5, 8e5}) {
+    SCOPED_TRACE(rate);
+    Port port(1, 125e6, 0, 1);
+    port.narrow = {Peer{0}};
+    port.narrow_rate = rate;
+    port.round_trip = 2ms;
+    port.fetch(JobClass::bulk, 1, 1'200'000);
+    port.run_for(5s);
+    port.fetch(JobClass::bulk, 1, std::llround(4 * rate));
+    std::vector<JobNumber> small;
+    for (size_t round = 0; round < 200; ++round) {
+      small.push_back(port.fetch(JobClass::normal, 1, 1000));
+      port.run_for(20ms);
+      ASSERT_TRUE(round < 24 || port.finished.contains(small[round - 24])) << round;
+    }
+    EXPECT_TRUE(port.closed.empty());
+  }
+}
+
 }  // namespace
 }  // namespace pluck
