@@ -151,7 +151,7 @@ def start_in_doubt(cluster):
         said = alarms(cluster)
         return None if said.endswith("(waiting for etcd)") and "is unknown" not in said else [said]
 
-    assert "end of the log is unknown" in eventually(once_etcd_answers, "etcd to answer")[0]
+    assert "end of the log is unknown" in eventually(once_etcd_answers, "etcd to answer", 15)[0]
 
 
 def salvage(cluster, *options):

@@ -66,14 +66,14 @@ class Gathering : public testing::Test {
 
 TEST_F(Gathering, AStreamOfPacksCostsASlowDiskAHundredSyncsASecond) {
   disk_.conditions.delay = 3ms;
-  syncs_in_a_second();
+  EXPECT_LE(syncs_in_a_second(), 110);
   EXPECT_LE(syncs_in_a_second(), 101);
   EXPECT_EQ(inventory_.size(), 2000);
 }
 
 TEST_F(Gathering, AQuickDiskKeepsNoPackWaitingForLong) {
   disk_.conditions.delay = 50us;
-  syncs_in_a_second();
+  EXPECT_LE(syncs_in_a_second(), 501);
   EXPECT_NEAR(syncs_in_a_second(), 500, 1);
   EXPECT_EQ(inventory_.size(), 2000);
 }

@@ -119,6 +119,18 @@ class PlannerTest : public testing::Test {
   std::vector<Record> records_;  ///< Of the last round.
 };
 
+/// Both those that are shared, and those that use their jobs directly.
+class PlannedWindows : public PlannerTest, public testing::WithParamInterface<bool> {
+ protected:
+  PlannedWindows() {
+    if (are_shared()) {
+      share_long_windows();
+    }
+  }
+  static bool are_shared() { return GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(Shared, PlannedWindows, testing::Bool(), testing::PrintToStringParamName());
+
 TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
   wish(100us, {ModuleId{0}, ModuleId{1}, ModuleId{2}});
   const std::vector<Order> orders = run();
@@ -321,8 +333,7 @@ TEST_F(PlannerTest, AJobIsJudgedAnewForAnInterimRecordAfterEachReport) {
   EXPECT_EQ(run_while_silent(silent).size(), 1);
 }
 
-TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne) {
-  share_long_windows();
+TEST_P(PlannedWindows, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne) {
   wish(20ms, {ModuleId{0}});
   wish(20ms, {ModuleId{0}, ModuleId{1}});
   const std::vector<Order> orders = run();
@@ -337,8 +348,7 @@ TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne)
   EXPECT_EQ(records[0].lists.at(0).packs, 2);
 }
 
-TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
-  share_long_windows();
+TEST_P(PlannedWindows, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
   for (const Duration length : {Duration{100us}, Duration{20ms}}) {
     // To be held puts both in one class.
     wish(length, {ModuleId{0}}, {.held = 1s, .only = link(0)});
@@ -351,8 +361,7 @@ TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
   }
 }
 
-TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
-  share_long_windows();
+TEST_P(PlannedWindows, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
   wish(200ms, {ModuleId{0}});
   std::vector<Order> orders = run();
   std::ranges::copy(run(), std::back_inserter(orders));
@@ -368,7 +377,12 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   report(orders[3], 1);
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(records_.size(), 1);
-  EXPECT_EQ(records_[0].lists.at(0).packs, orders.size() + 1);
+  EXPECT_EQ(records_[0].lists.size(), are_shared() ? 1 : orders.size());
+  size_t packs = 0;
+  for (const ListPrefix& list : records_[0].lists) {
+    packs += list.packs;
+  }
+  EXPECT_EQ(packs, orders.size() + 1);
 }
 
 TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
@@ -395,8 +409,7 @@ TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
   EXPECT_EQ(lists.at(1).packs, jobs[ModuleId{2}]);
 }
 
-TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
-  share_long_windows();
+TEST_P(PlannedWindows, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
@@ -404,16 +417,14 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   EXPECT_EQ(plan_long_window(end), 100'000'000);
 }
 
-TEST_F(PlannerTest, ALongWindowIsStillSharedAfterAnotherGroupHasForgotten) {
-  share_long_windows();
+TEST_P(PlannedWindows, ALongWindowIsStillSharedAfterAnotherGroupHasForgotten) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   input_.forget = {{{1, 2}}};
   EXPECT_EQ(plan_long_window(end), 0);
 }
 
-TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
-  share_long_windows();
+TEST_P(PlannedWindows, ALongWindowIsFetchedAgainForAnotherRun) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
@@ -455,8 +466,7 @@ TEST_F(PlannerTest, ALaterTriggerAsksAgainOnlyForWhatHadNotArrivedUntilItHas) {
   EXPECT_EQ(records_.at(0).lists.size(), 2);
 }
 
-TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
-  share_long_windows();
+TEST_P(PlannedWindows, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
   const SampleIndex end{now_.time_since_epoch() / 1us / 16'384 * 16'384};
   wish({end - 400'000, end + 50}, {ModuleId{0}});
   std::vector<Order> orders = run(5ms);
@@ -467,7 +477,9 @@ TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
     input_.progress.back().gaps = std::vector(order.end == end + 50 ? 1 : 0, gap);
   }
   run(20ms);
-  run();
+  if (are_shared()) {
+    run();
+  }
   ASSERT_EQ(records_.size(), 1);
   EXPECT_EQ(records_[0].missing, std::vector{gap});
 }
