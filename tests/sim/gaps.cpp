@@ -368,6 +368,12 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
       const bool may_be_corrected = fault.kind == LinkFault::Kind::clock_jump && (has_stepped || has_thawed);
       const Duration proof = may_be_corrected ? link_clock_proof + frame : 0ns;
       times.add({stamps.begin, stamps.end + proof});
+      // A link that is frozen while it counts as stalled stays silent, however short the freeze.
+      for (const Range<Duration> stop : readout.links_stopped.ranges) {
+        if (fault.length >= config_.link_wait && stop.contains(stamps.end)) {
+          times.add({stamps.end, stop.end + frame});
+        }
+      }
     }
   }
   return times;

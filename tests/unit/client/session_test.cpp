@@ -33,6 +33,7 @@ class FakeNode final : public Machine {
   Report report;
   bool accepts = true;
   bool saves = true;
+  bool is_complete = true;
   int sessions = 0;
   int batches = 0;
   std::optional<BatchPace> pace;
@@ -56,7 +57,7 @@ class FakeNode final : public Machine {
     for (const auto& [tag, decision] : submit.submissions) {
       heard.push_back(decision.key);
       if (saves) {
-        answers_.saved.push_back({tag, TriggerId{heard.size()}});
+        answers_.saved.push_back({tag, TriggerId{heard.size()}, is_complete});
       } else if (accepts) {
         answers_.accepted.push_back({tag, TriggerId{heard.size()}});
       }
@@ -128,6 +129,13 @@ TEST_F(SessionTest, SaysAcceptedBeforeSavedAndKeepsInvalidDecisionsBack) {
   ASSERT_TRUE(drain(100ms));
   EXPECT_THAT(events, ElementsAre("refused no window", "accepted a", "saved a"));
   EXPECT_THAT(nodes[1].heard, ElementsAre("a"));
+}
+
+TEST_F(SessionTest, MakesNoAcceptedUpForARecordWithGaps) {
+  nodes[1].is_complete = false;
+  submit("a");
+  ASSERT_TRUE(drain(100ms));
+  EXPECT_THAT(events, ElementsAre("saved a"));
 }
 
 TEST_F(SessionTest, LeavesAFrozenLeaderAndRepeatsInOrder) {
