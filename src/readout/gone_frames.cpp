@@ -27,6 +27,9 @@ Fate fate_of(ServedLink& link, SampleRange frame) {
 
 SampleIndex GoneFrames::young_from(const ServedLink& link) const {
   const SampleIndex written = link.ring.written();
+  if (written == SampleIndex{0}) {
+    return SampleIndex{std::max<int64_t>(lost_before_.load(), 0)};
+  }
   return std::min(written, std::max(link.ring.started(), written - buffer_samples_));
 }
 
@@ -44,10 +47,11 @@ GoneFrames::Known GoneFrames::review(const ServedModule& module, std::span<const
   Known known{std::move(old)};
   known.gone = before.gone & known.settled;
   for (ServedLink& link : unsettled.empty() ? std::span<ServedLink>() : module.links) {
+    // A link that has yet to start will not bring what earlier rings had.
+    int64_t frames_left = link.ring.written() == SampleIndex{0} ? 0 : hold_frames_;  // No more can be kept.
     const SampleIndex young = young_from(link);
     SampleSet in_ring;
     SampleSet gone;
-    int64_t frames_left = hold_frames_;  // No more can be kept.
     for (SampleRange range : unsettled.ranges) {
       range.end = std::min(range.end, young);
       for (; !range.empty() && frames_left > 0; range.begin = range.begin + frame_samples, --frames_left) {

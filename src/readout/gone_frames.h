@@ -14,10 +14,12 @@ namespace pluck {
 
 class GoneFrames {
  public:
-  GoneFrames(const Config& config, std::span<const ServedModule> modules)
+  /// `lost_before` is as in RingLayout.
+  GoneFrames(const Config& config, std::span<const ServedModule> modules, const SharedWord& lost_before)
       : buffer_samples_(config.buffer / config.detector.sample_period),
         hold_frames_(config.detector.frames_in(config.hold)),
         modules_(modules),
+        lost_before_(lost_before),
         known_(modules.size()) {}
 
   /// As in Kept::gone. Call it after each change of the claims, since a frame may be freed once its claim
@@ -38,6 +40,7 @@ class GoneFrames {
   int64_t buffer_samples_;
   int64_t hold_frames_;
   std::span<const ServedModule> modules_;
+  const SharedWord& lost_before_;
   std::vector<Known> known_;  ///< By place in `modules_`.
 };
 

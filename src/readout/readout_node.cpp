@@ -40,7 +40,7 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
-        gone_(config, links_.modules()),
+        gone_(config, links_.modules(), lost_before_),
         passes_(rings, ring_memory, holds, hold_memory, links_.all()),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), claims_, passes_, world.now()),
         server_(world, config, links_, passes_, rings.pace.in(ring_memory).front()),

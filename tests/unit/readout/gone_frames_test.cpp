@@ -49,6 +49,15 @@ TEST_F(GoneFramesTest, AreNotThoseThatALinkNeverWrote) {
   EXPECT_THAT(gone(keep({at(-128, 0), at(256, 320)})), IsEmpty());
 }
 
+TEST_F(GoneFramesTest, IncludeThoseOfEarlierRingsBeforeTheLinksHaveStarted) {
+  silent = {0, 1};
+  run_until(128);
+  EXPECT_THAT(gone(keep({at(0, 64), at(256, 320)}, 1)), ElementsAre(at(0, 64)));
+  silent = {};
+  run_until(400);
+  EXPECT_EQ(fetch(on_link(0, 0, 64)), Gaps{gap(0, 0, 64, GapReason::overwritten)});
+}
+
 TEST_F(GoneFramesTest, TakeNoLongerToFindInAClaimOfAllTime) {
   run_until(4000);
   EXPECT_THAT(gone(keep({{SampleIndex{0}, t0}}, 1)), testing::SizeIs(1));
