@@ -141,6 +141,28 @@ TEST_P(LaggingClaims, RefuseNothingForExcludedLinks) {
   EXPECT_FALSE(answered(trial.submit(decision(module(0), -1800ms))).refusal);
 }
 
+TEST_P(LaggingClaims, AreNotThoseThatArePutOff) {
+  Config config = small_config();
+  config.buffer = config.hold = 4s;
+  config.max_wait = 1min;
+  Trial& trial = begin(config);
+  knock_out_all(Role::builder, 3s);
+  std::vector<const Attempt*> oldest;
+  for (int round = 0; round < 75; ++round) {
+    for (int more = 0; more < 40; ++more) {
+      trial.submit(decision(AllModules{}, -1s, 100us));
+    }
+    oldest.push_back(&trial.submit(decision(module(0), -3950ms, 40ms)));
+    trial.run_for(20ms);
+  }
+  for (const Attempt* attempt : oldest) {
+    EXPECT_EQ(answered(*attempt).complete, true) << attempt->refusal_detail;
+  }
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+  trial.run_for(1s);
+  EXPECT_FALSE(is_logged_as_refusing(trial, ModuleId{0}));
+}
+
 TEST_P(LaggingClaims, RefuseNothingAfterAStall) {
   Trial& trial = begin();
   trial.faults.pause(trial.node(Role::readout, 0).id, 4s);

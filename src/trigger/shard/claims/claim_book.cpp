@@ -66,6 +66,7 @@ void ClaimBook::start_afresh(Readout& readout) {
   readout.base = 0;
   readout.behind.assign(readout.modules.size(), {{all_time}});
   readout.unanswered.clear();
+  readout.reached = {};
   readout.rest = {};
   readout.is_urgent = true;
 }
@@ -307,6 +308,7 @@ Keep ClaimBook::next_keep(uint32_t index) {
   }
   if (keep.changes->is_last) {
     const Duration per_range = std::max(nodes_rest_per_range, shards_rest_per_range * std::ssize(own_));
+    readout.unanswered.back().reaches = claimed_;
     readout.completed_at = now_;
     readout.rest = std::min(longest_rest_, per_range * std::exchange(readout.ranges_sent, 0));
   }
@@ -330,6 +332,7 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
     return;
   }
   readout.base = kept.serial;
+  readout.reached = std::max(readout.reached, answered->reaches);
   readout.behind = std::move(answered->behind);
   readout.unanswered.erase(readout.unanswered.begin(), std::next(answered));
 }

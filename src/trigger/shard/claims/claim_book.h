@@ -64,6 +64,8 @@ class ClaimBook {
   Keep next_keep(uint32_t index);
   /// The answer must be of this epoch.
   void on_kept(uint32_t index, const Kept& kept);
+  /// The node has had the claims of all triggers up to this one, but for those that were put off.
+  TriggerId reached(uint32_t readout) const { return readouts_[readout].reached; }
   /// Samples before this one could leave the ring before a node's next regular Keep.
   void set_endangered(SampleIndex sample) { endangered_ = sample; }
   /// Under load these frames may be claimed whole. They must be too young for any node to copy them soon, and
@@ -87,7 +89,8 @@ class ClaimBook {
   using Spans = std::vector<SampleSet>;  ///< For each module of a node.
   struct Unanswered {
     uint64_t serial = 0;
-    Spans behind;  ///< Where the node is behind if it has taken that Keep.
+    Spans behind;       ///< Where the node is behind if it has taken that Keep.
+    TriggerId reaches;  ///< As for reached(), if it completes the claims.
   };
   struct Readout {
     std::vector<ModuleId> modules;
@@ -95,6 +98,7 @@ class ClaimBook {
     uint64_t base = 0;
     Spans behind;  ///< Where the node is behind, given the Keep `base`.
     std::deque<Unanswered> unanswered;
+    TriggerId reached;
     int64_t ranges_sent = 0;  ///< Since the last Keep that completed its claims.
     Instant completed_at;     ///< When that went out.
     Duration rest{};          ///< From then on.

@@ -191,6 +191,10 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
   }
   std::ranges::for_each(kept.links, limit_times);
   claims_.on_kept(readout, kept);
+  // A claim that is put off holds up no later one, so ClaimLag must not wait for it.
+  if (kept.in_force) {
+    kept.in_force = std::max(*kept.in_force, claims_.reached(readout));
+  }
   // Samples that may soon be given up must not be promised.
   const WorkVerdict work = deliveries_.judge(readout, world_.now());
   kept.through = work.failing_since ? TriggerId{} : kept.through;
