@@ -6,6 +6,7 @@ each machine, named by its address, with the `probe.jsonl` and `limits.json` of 
 """
 
 import argparse
+import itertools
 import json
 import statistics
 import tomllib
@@ -39,6 +40,11 @@ def use_during(probe: Path, begin: float, end: float) -> Use:
     return {
         "Pluck, cores": pluck,
         "Simulated links": links,
+        # At a whole core the generator falls behind, and jobs wait for samples that are not there yet.
+        "Links, worst moment": max(
+            (b.get("link", 0) - a.get("link", b.get("link", 0))) / (b["t"] - a["t"])
+            for a, b in itertools.pairwise(rows)
+        ),
         "The rest": sum(rate[state] for state in BUSY_STATES) - pluck - links,
         "Stolen": rate["steal"],
         "Idle": rate["idle"] + rate["iowait"],

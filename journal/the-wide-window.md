@@ -56,4 +56,4 @@ The cost could go without that risk, if each builder pulled from only one of a g
 
 ## The question for 150 machines
 
-Does the full detector now hold 20 and 80 kHz with default settings, and where does its time go? No smaller cluster has its tail, which is that of the sickest among 150.
+Does the full detector now hold 20 and 80 kHz with default settings, and where does its time go? No smaller cluster has its tail, which is that of the sickest among 150. [The answer](where-the-time-goes.md) is no, and the cap is no longer the cause.
