@@ -164,6 +164,15 @@ TEST(Golden, WhatIsStoredHasNoLaterField) {
   EXPECT_EQ(stored(newest_version), stored(stored_version));
 }
 
+/// A standby relays their bytes between a client and the leader, whatever version each of those speaks. One
+/// that gains a field must be encoded anew there.
+TEST(Golden, WhatIsRelayedUnchangedIsTheSameInEverySpokenVersion) {
+  const auto relayed =
+      describe_all<Hello, Welcome, Submit, Credit, Excess, Resubmit, OwnRefusals, BatchPace, Answers, Command,
+                   CommandDone, AskHead, Head, BusyState, AskConfiguration, AskHandover, HandoverState>;
+  EXPECT_EQ(relayed(newest_version), relayed(oldest_spoken_version));
+}
+
 TEST(Golden, NoMessageIsLeftOutAndNoTwoShareAKind) {
   const std::regex declaration(R"(struct (\w+) \{\s+static constexpr MessageKind kind = (\d+);)");
   const std::string pinned(read_golden(fmt::format("schemas.{}", newest_version)).text());

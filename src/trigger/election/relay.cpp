@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/configuration.h"
 #include "format/trigger_messages.h"
 
 namespace pluck {
@@ -61,10 +62,11 @@ bool Relay::pass_on(Peer from, const Message& message) {
   if (from < first_accepted_peer) {
     heard_leader_at_ = world_.now();
   }
-  // The bytes pass unchanged, so both connections must speak one version.
-  if (message.kind == NotLeader::kind || message.version != world_.version_of(found->second)) {
+  // The two connections may differ in version. Only one message differs with it, as a golden test checks.
+  const auto encode_anew = [&](const KnownConfiguration& known) { world_.send(found->second, known); };
+  if (message.kind == NotLeader::kind) {
     world_.close(from);
-  } else {
+  } else if (!dispatch<KnownConfiguration>(message, encode_anew)) {
     world_.transmit(found->second, message.kind, message.body, {});
     if (from >= first_accepted_peer && world_.queued_bytes(found->second) > most_queued_bytes) {
       world_.pause_reading(from);

@@ -71,5 +71,33 @@ TEST_P(Scenario, TheFormatIsRaisedUnderLoadAndOutlastsHostsThatHaveNotHeard) {
   EXPECT_EQ(format_of_log(trial), 6);
 }
 
+/// As while the hosts are restarted one by one after `pluck apply`, or with a client of the last release.
+TEST_P(Scenario, AClientIsRelayedWhateverItAndTheLeaderSpeak) {
+  Trial& trial = begin();
+  Sender& client = trial.senders[0];
+  for (const auto& [of_client, of_leader] : {std::pair{6U, 5U}, {5U, 6U}}) {
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      trial.cluster.network.set_spoken(node.id, of_leader);
+      trial.faults.crash(node, 50ms);
+    }
+    answered(trial.submit(decision()));
+    const Node& leader = trial.leader();
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      if (node.id != leader.id) {
+        trial.cluster.network.set_spoken(node.id, 6);
+        trial.faults.crash(node, 50ms);
+      }
+    }
+    trial.run_for(1s);
+    trial.faults.cut(client.place(), leader.id, 1h);
+    trial.faults.cut(leader.id, client.place(), 1h);
+    trial.cluster.network.set_spoken(client.place(), of_client);
+    client.restart();
+    EXPECT_EQ(answered(trial.submit(decision()), 1500ms).complete, true);
+    EXPECT_EQ(trial.leader().id, leader.id);
+    trial.faults.heal();
+  }
+}
+
 }  // namespace
 }  // namespace pluck::sim
