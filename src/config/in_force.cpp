@@ -96,7 +96,7 @@ Result<Config> config_from(const KnownConfiguration& known, const Config& own, c
 }
 
 FormatVersion format_after(const KnownConfiguration& known, const Config& own) {
-  // A leader that has raised the format speaks the earlier one until it restarts, and that has no such field.
+  // A status may not show yet that the logged text has raised it.
   const FormatVersion told = std::max(known.format, format_in(known.source.text).value_or(0));
   return std::min(own.standing == Standing::in_force ? std::max(told, format_of(own)) : told, newest_version);
 }

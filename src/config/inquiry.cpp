@@ -54,16 +54,25 @@ class Inquiry final : public Machine {
   void on_open(Peer peer) override { world_.send(peer, ask_); }
 
   bool on_message(Peer peer, const Message& message) override {
-    return dispatch<KnownConfiguration>(message, [&](KnownConfiguration known) {
-      if (!answer_ && wanted_(known) && agreeing_.insert(peer).second && agreeing_.size() >= needed_) {
-        answer_ = std::move(known);
-      }
-    });
+    return dispatch<KnownConfiguration>(
+               message, [&](KnownConfiguration known) { take(peer, message.version, std::move(known)); }) ||
+           dispatch<TriggerStatus>(message, [&](const TriggerStatus& status) {
+             if (answer_ && status.state) {
+               answer_->format = std::max(answer_->format, status.state->version);
+             }
+             awaits_status_from_.reset();
+           });
+  }
+
+  void on_close(Peer peer) override {
+    if (peer == awaits_status_from_) {
+      awaits_status_from_.reset();
+    }
   }
 
   Instant step() override {
     const Instant now = world_.now();
-    if (answer_ || now >= began_ + limit_) {
+    if ((answer_ && !awaits_status_from_) || now >= began_ + limit_) {
       world_.stop();
     } else if (now >= next_round_) {
       next_round_ = now + std::clamp((now - began_) / 16, least_interval, longest_interval);
@@ -79,6 +88,18 @@ class Inquiry final : public Machine {
   }
 
  private:
+  void take(Peer peer, FormatVersion spoken, KnownConfiguration known) {
+    if (answer_ || !wanted_(known) || !agreeing_.insert(peer).second || agreeing_.size() < needed_) {
+      return;
+    }
+    // A leader may speak an earlier version than its log has, and only its status then tells the format.
+    if (known.is_logged && spoken < decltype(known.version_6)::added_in) {
+      world_.send(peer, AskStatus{});
+      awaits_status_from_ = peer;
+    }
+    answer_ = std::move(known);
+  }
+
   SocketWorld& world_;
   const Config& config_;
   AskConfiguration ask_;
@@ -90,6 +111,7 @@ class Inquiry final : public Machine {
   Instant began_ = world_.now();
   Instant next_round_;
   std::optional<KnownConfiguration> answer_;
+  std::optional<Peer> awaits_status_from_;
 };
 
 std::optional<KnownConfiguration> inquire_at(const Places& places, const Config& config, Duration limit,

@@ -4,7 +4,8 @@ import shutil
 
 from harness import formats, stored_cluster
 from harness.client import decision
-from harness.histories import SMALL, save
+from harness.edits import many_hosts
+from harness.histories import SMALL, SMALL_DETECTOR, Machines, save
 from harness.last_release import THIS_VERSION, installed, last_release
 from harness.waiting import eventually
 
@@ -99,6 +100,23 @@ def test_apply_raises_it_for_good(running):
         restart(cluster, settings=settings)
         assert formats.spoken(cluster) == {6}
     assert all(map(cluster.verifies, (1, 2)))
+
+
+def test_hosts_learn_of_it_though_their_files_lack_the_key(configured):
+    cluster = configured(hosts=many_hosts(0), detector=SMALL_DETECTOR)
+    machines = Machines(cluster)
+    with installed(last_release()):
+        machines.up()
+        machines.down()
+    machines.up()
+    elsewhere = cluster.other_file(settings=AT_6)
+    assert "The log has format 6" in cluster.pluck("apply", "-c", elsewhere).stderr
+    machines.down()
+    machines.up()
+    eventually(lambda: formats.copy_formats(cluster) == {6}, "every host to hear of the log's format")
+    machines.down()
+    machines.up()
+    assert formats.spoken(cluster) == {6}
 
 
 def test_so_does_a_start_after_down(running):
