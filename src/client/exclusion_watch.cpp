@@ -14,7 +14,7 @@ constexpr Duration fresh_for = 500ms;
 ExclusionWatch::ExclusionWatch(World& world, const Config& config) : world_(world), config_(config) {}
 
 bool ExclusionWatch::is_settled() const {
-  return world_.now() < heard_at_ + fresh_for || world_.now() >= needed_since_ + fresh_for;
+  return world_.now() < heard_at_ + fresh_for || world_.now() >= awaited_since_ + fresh_for;
 }
 
 void ExclusionWatch::on_open(Peer peer) {
@@ -26,6 +26,12 @@ void ExclusionWatch::on_open(Peer peer) {
 
 void ExclusionWatch::on_close(Peer peer) {
   open_.erase(peer);
+}
+
+void ExclusionWatch::on_peeked() {
+  if (!std::exchange(has_peeked_, true)) {
+    awaited_since_ = world_.now();
+  }
 }
 
 /// A host that was cut off has an older note.
@@ -55,7 +61,8 @@ bool ExclusionWatch::on_message(Peer peer, const Message& message) {
 Instant ExclusionWatch::step() {
   const Instant now = world_.now();
   if (std::exchange(needed_until_, now + fresh_for) < now) {
-    needed_since_ = now;
+    awaited_since_ = now;
+    has_peeked_ = false;
     dial_at_ = now + 2 * answer_patience;
   }
   if (now < ask_at_) {

@@ -22,6 +22,8 @@ class ExclusionWatch {
 
   void on_open(Peer peer);
   void on_close(Peer peer);
+  /// A node has answered a peek. However long that took, the note may need a moment more.
+  void on_peeked();
   /// False unless it is a Noted.
   bool on_message(Peer peer, const Message& message);
   /// Call it only while the exclusions are needed.
@@ -36,7 +38,8 @@ class ExclusionWatch {
   Peer asked_;
   Instant ask_at_;
   Instant heard_at_ = Instant::min();
-  Instant needed_since_;
+  Instant awaited_since_;
+  bool has_peeked_ = false;  ///< Since they came to be needed.
   Instant needed_until_ = Instant::min();
   Instant dial_at_;
   std::optional<LogPosition> position_;

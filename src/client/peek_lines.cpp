@@ -76,7 +76,8 @@ void PeekLines::on_close(uint32_t readout) {
 
 Instant PeekLines::step() {
   const Instant now = world_.now();
-  const bool was_held_up = now > std::exchange(stepped_at_, now) + held_up_after;
+  const Instant before = std::exchange(stepped_at_, now);
+  const bool was_held_up = now > before + held_up_after;
   Instant next = never;
   for (size_t left = active_.size(); left > 0; --left) {
     const uint32_t readout = active_.front();
@@ -85,6 +86,11 @@ Instant PeekLines::step() {
     if (was_held_up) {
       line.silence.heard();
       line.owing.heard();
+    }
+    // A node that has not been asked is not silent.
+    if (std::exchange(line.awaits_turn, false)) {
+      const Instant since = std::exchange(line.silence, {}).reaches(now - before);
+      line.silence.expect_answer(since);
     }
     next = std::min(next, watch(readout, now));
     line.is_active = !line.unasked.empty() || !line.asked.empty() || now < line.down_until;
@@ -214,6 +220,7 @@ bool PeekLines::ask(uint32_t readout, uint64_t& lent, Instant now) {
     const uint64_t bytes = bytes_of(open.part);
     if (lent > 0 && lent + bytes > cap) {
       lent = std::max(lent, cap);  // Or smaller parts of other nodes would always overtake it.
+      line.awaits_turn = line.asked.empty();
       break;
     }
     if (listeners_.is_wanted(open)) {

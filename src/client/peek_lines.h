@@ -69,8 +69,9 @@ class PeekLines {
     Silence silence;  ///< Connected or not.
     Silence owing;    ///< On this connection.
     bool is_remote = false;
-    bool is_active = false;  ///< Whether it is in `active_`.
-    Instant down_until{};    ///< Until then it counts as unreachable, unless it connects.
+    bool is_active = false;    ///< Whether it is in `active_`.
+    bool awaits_turn = false;  ///< It owes nothing, and the last step had no room to ask it.
+    Instant down_until{};      ///< Until then it counts as unreachable, unless it connects.
     Instant dial_at{};
     Instant review_at{};  ///< When to look which parts are still wanted of a silent node.
   };

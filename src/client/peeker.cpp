@@ -121,6 +121,7 @@ bool Peeker::on_message(Peer peer, const Message& message) {
   const std::optional<uint32_t> readout = lines_.readout_of(peer);
   bool valid = false;
   dispatch<Peeked>(message, [&](const Peeked& reply) {
+    exclusions_.on_peeked();
     valid = readout && take(*readout, reply, message.payload.view());
   });
   finish_answered();  // While their samples are in the cache, and so that their memory is used again.

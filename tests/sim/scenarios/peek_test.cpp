@@ -107,6 +107,28 @@ TEST_P(Peeking, AClientThatWasHeldUpBlamesNoNode) {
   }
 }
 
+TEST_P(Peeking, ANodeThatWaitsForItsTurnIsNotSilent) {
+  Config config = small_config({.readouts = 12});
+  config.detector.modules = 12;
+  config.selection.weights.resize(12, 1);
+  config.link_wait = 500ms;
+  config.credit_bytes = max_peek_part_bytes;
+  begin_peeking(config);
+  trial->faults.delay(peeks->place(), 60ms, 5s);
+  EXPECT_THAT(lacks(request(0, 24, 20ms, 300ms)), IsEmpty());
+  EXPECT_GT(took, config.link_wait + 200ms);
+}
+
+TEST_P(Peeking, ADistantClientAwaitsTheExclusions) {
+  begin_peeking();
+  carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, true});
+  trial->run_for(2s);
+  trial->faults.delay(peeks->place(), 600ms, 5s);
+  EXPECT_THAT(lacks(request(0, 3)), ElementsAre("1 excluded"));
+  trial->faults.heal();
+  carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, false});
+}
+
 TEST_P(Peeking, ListsExcludedLinksAndWaitsForNone) {
   begin_peeking();
   carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, true});
