@@ -3,8 +3,11 @@
 namespace pluck {
 namespace {
 
-/// Beyond this the disk hangs, and questions are dropped. They are repeated.
-constexpr size_t most_unanswered = 8;
+/// Beyond this the disk hangs, and questions are dropped. They are repeated. Every client that peeks asks
+/// too, so a leader's offers may take as much again.
+constexpr size_t most_unanswered = 256;
+/// It is synced, so it counts as this many questions.
+constexpr size_t weight_of_offer = 32;
 
 }  // namespace
 
@@ -26,11 +29,12 @@ bool NoteKeeper::on_message(Peer peer, const Message& message) {
     return node_.on_message(peer, message);
   }
   return dispatch<AskNote>(message, [&](AskNote ask) {
-    if (unanswered_ < most_unanswered) {
-      ++unanswered_;
+    if (unanswered_ < (ask.offer ? 2 : 1) * most_unanswered) {
+      const size_t weight = ask.offer ? weight_of_offer : 1;
+      unanswered_ += weight;
       const LogPlace offered = ask.offer ? ask.offer->committed : LogPlace{};
-      store_.consult(std::move(ask.offer), [this, peer, offered](Noted answer) {
-        --unanswered_;
+      store_.consult(std::move(ask.offer), [this, peer, offered, weight](Noted answer) {
+        unanswered_ -= weight;
         answer.taken = answer.has_taken ? offered : LogPlace{};
         world_.send(peer, answer);
       });
