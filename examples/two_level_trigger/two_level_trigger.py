@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """The second level of a trigger: it peeks at each candidate's region, and submits only those with a pulse.
 
-Candidates come on standard input, a JSON object a line, with the `key`, `t` and `modules` of a decision. It
-prints each outcome. A candidate that it drops leaves no record, and costs no disk.
+Candidates come on standard input, a JSON object a line, with the `key`, `t` and a list of `modules`. It
+prints each outcome. A candidate that it drops leaves no record, and costs no disk. A bad one ends it with 1.
 
 Usage: two_level_trigger.py THRESHOLD    with the configuration in PLUCK_CONFIG, and a run open
 """
@@ -11,7 +11,6 @@ import json
 import queue
 import sys
 import threading
-from typing import Any
 
 import numpy as np
 
@@ -29,12 +28,20 @@ def is_wanted(peek: pluck.Peek | pluck.Busy, threshold: int) -> bool:
     return bool((peek.raw.max(axis=1) - pedestals).max() >= threshold)
 
 
-def read_candidates(waiting: "queue.Queue[dict[str, Any] | None]") -> None:
+def read_lines(waiting: "queue.Queue[str | None]") -> None:
     try:
         for line in sys.stdin:
-            waiting.put(json.loads(line))
+            waiting.put(line)
     finally:
         waiting.put(None)
+
+
+def take_lines(waiting: "queue.Queue[str | None]") -> list[str | None]:
+    """All that came during the last round, so the batches grow with the rate. None ends the input."""
+    try:
+        return [waiting.get(timeout=0.1) for _ in range(max(1, waiting.qsize()))]
+    except queue.Empty:
+        return []
 
 
 def report(sent: list[pluck.Batch], is_last: bool) -> None:
@@ -45,16 +52,15 @@ def report(sent: list[pluck.Batch], is_last: bool) -> None:
 
 def main(threshold: int) -> None:
     daq = pluck.Cluster()
-    waiting: "queue.Queue[dict[str, Any] | None]" = queue.Queue(maxsize=1000)
-    threading.Thread(target=read_candidates, args=(waiting,), daemon=True).start()
+    waiting: "queue.Queue[str | None]" = queue.Queue(maxsize=1000)
+    threading.Thread(target=read_lines, args=(waiting,), daemon=True).start()
     sent: list[pluck.Batch] = []
     is_last = False
     with daq.submitter() as submitter:
         while not is_last:
-            # All that came during the last round go together, so the batches grow with the rate.
-            taken = [waiting.get() for _ in range(max(1, waiting.qsize()))]
-            is_last = taken[-1] is None
-            candidates = [candidate for candidate in taken if candidate is not None]
+            lines = take_lines(waiting)
+            is_last = None in lines
+            candidates = [json.loads(line) for line in lines if line and line.strip()]
             regions = [
                 pluck.Region(c["t"], LOOK["before"], LOOK["after"], modules=c["modules"]) for c in candidates
             ]
@@ -66,7 +72,8 @@ def main(threshold: int) -> None:
                     )
                 else:
                     print(c["key"], "dropped", flush=True)
-            sent.append(submitter.send(decisions))
+            if decisions:
+                sent.append(submitter.send(decisions))
             report(sent, is_last)
 
 

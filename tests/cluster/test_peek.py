@@ -1,7 +1,9 @@
 """Peeks through the command line, Python and the page, compared with records of the same windows."""
 
 import base64
+import contextlib
 import json
+import select
 import shutil
 import subprocess
 import sys
@@ -279,17 +281,44 @@ def test_thousands_in_flight_outlive_a_node_and_cost_no_trigger(running, pluck):
     cluster.check()
 
 
+@contextlib.contextmanager
+def start_example(cluster, threshold):
+    """In a session of its own, for the reason that Cluster.spawn gives."""
+    with subprocess.Popen(
+        [sys.executable, EXAMPLE, str(threshold)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        env={"PYTHONPATH": PACKAGE_PATH, "PLUCK_CONFIG": cluster.config},
+        text=True,
+        start_new_session=True,
+    ) as example:
+        try:
+            yield example
+        finally:
+            example.kill()
+
+
+def test_the_example_answers_while_it_awaits_input_and_fails_on_a_bad_line(running):
+    cluster = running(detector=LONG_BUFFER)
+    candidate = {"key": "a", "t": opened(cluster) + MS, "modules": [0]}
+    with start_example(cluster, 0) as example:
+        print("", json.dumps(candidate), sep="\n", file=example.stdin, flush=True)
+        assert select.select([example.stdout], [], [], PATIENCE_S)[0]
+        assert example.stdout.readline() == "a saved\n"
+        example.communicate("no JSON\n", timeout=PATIENCE_S)
+    assert example.returncode == 1
+
+
 def test_the_example_saves_only_candidates_with_a_pulse(running):
-    detector = Detector(modules=4, channels=8, sample_period_ns=50_000, buffer_s=60)
+    detector = Detector(modules=4, channels=8, sample_period_ns=50_000, buffer_s=LONG_BUFFER.buffer_s)
     cluster = running(detector=detector, settings={"simulation.tracks_hz": 100})
     begin = opened(cluster) + MS
     begin -= begin % detector.sample_period_ns
     candidates = [{"key": f"c{n}", "t": begin + n * MS, "modules": [n % 4]} for n in range(400)]
     lines = "".join(json.dumps(candidate) + "\n" for candidate in candidates)
-    environment = {"PYTHONPATH": PACKAGE_PATH, "PLUCK_CONFIG": cluster.config}
-    said = subprocess.check_output(
-        [sys.executable, EXAMPLE, "100"], input=lines, env=environment, text=True, timeout=PATIENCE_S
-    )
+    with start_example(cluster, 100) as example:
+        said, _ = example.communicate(lines, timeout=PATIENCE_S)
+    assert example.returncode == 0
     outcomes = dict(line.split() for line in said.splitlines())
     assert len(outcomes) == 400 and set(outcomes.values()) == {"saved", "dropped"}
     listed = {record["key"] for record in cluster.objects("list", "--run", 1)}
