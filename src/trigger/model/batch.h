@@ -34,7 +34,8 @@ struct Batch {
   struct Traits {
     Validity validity = Validity::valid;
     bool is_dump = false;
-    uint32_t share = 0;  ///< 0, or 1 + the place of its type in Config::shares.
+    bool takes_all = false;  ///< Whether its selector is that of all modules, which it does not list here.
+    uint32_t share = 0;      ///< 0, or 1 + the place of its type in Config::shares.
     /// The count of a sequential selector, or else 0. Its modules depend on the cursor, so it has none here.
     uint32_t sequential = 0;
   };

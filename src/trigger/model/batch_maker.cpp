@@ -98,6 +98,9 @@ bool BatchMaker::add_row(Decoder& decoder) {
   if (row->validity != Validity::valid) {
     batch_.problems[batch_.size()] = std::move(row->problem);
   }
+  if (row->takes_all) {
+    row->modules.clear();
+  }
   batch_.tags.push_back(tag);
   batch_.traits.push_back(*row);
   batch_.ids.push_back(row->id);
@@ -121,7 +124,13 @@ void BatchMaker::cut_at(uint32_t rows) {
   absl::erase_if(batch_.problems, [&](const auto& problem) { return problem.first >= rows; });
 }
 
+/// It may have become full long before the rows that were expected, and bytes_of() counts no spare room.
 SharedBatch BatchMaker::finish() && {
+  for_each_column(batch_, [](auto& column) { column.shrink_to_fit(); });
+  batch_.module_starts.shrink_to_fit();
+  batch_.modules.shrink_to_fit();
+  batch_.encoded_starts.shrink_to_fit();
+  encoded_.shrink_to_fit();
   const auto encoded = std::make_shared<const std::vector<std::byte>>(std::move(encoded_));
   batch_.encoded = Bytes(encoded, *encoded);
   return std::make_shared<const Batch>(std::move(batch_));

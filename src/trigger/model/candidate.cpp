@@ -29,6 +29,7 @@ void examine(const Decision& decision, ModuleSelection& selection, const Config&
   } else if (const auto* sequential = std::get_if<SequentialModules>(&decision.selector)) {
     row.sequential = sequential->count;
   } else {
+    row.takes_all = std::holds_alternative<AllModules>(decision.selector);
     row.modules = std::move(*modules);
   }
 }
@@ -54,13 +55,15 @@ std::optional<Candidate> read_row(Decoder& decoder, ModuleSelection& selection, 
 
 Candidate row_of(const Batch& batch, uint32_t row) {
   const std::span<const ModuleId> modules = batch.modules_of(row);
+  const Geometry& detector = batch.settings->detector;
   return {batch.traits[row],
           false,
           batch.ids[row],
           batch.fingerprints[row],
           batch.windows[row],
           batch.samples[row],
-          {modules.begin(), modules.end()},
+          batch.traits[row].takes_all ? sequential_modules(detector.modules, detector, 0)
+                                      : ModuleList(modules.begin(), modules.end()),
           batch.encoded_of(row),
           batch.traits[row].validity == Validity::valid ? std::string() : batch.problems.at(row)};
 }
