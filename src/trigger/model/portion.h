@@ -14,6 +14,8 @@ struct Portion {
   Duration waited{};
   /// The same for the session's next row, if the Porter has that already. Another Portion then follows.
   std::optional<Duration> next_waited;
+  /// Whether the Porter is running out of room, and what is left of this session is a large part of it.
+  bool crowds = false;
 };
 
 }  // namespace pluck

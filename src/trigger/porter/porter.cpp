@@ -9,9 +9,13 @@ namespace {
 constexpr Duration batch_interval = 1ms;
 /// The sequencer takes all loads in each step, so this stops the porter only while that thread stands still.
 constexpr size_t most_room_under_way = 8U << 20;
-/// Beyond this, clients with large queues keep their decisions. It lasts for long enough that the Throttle
-/// sees the backlog first.
+/// Beyond this, clients with large queues keep their decisions, where nobody sees how long they wait.
 constexpr size_t most_room = 64U << 20;
+/// So the Throttle is told before that. Decisions with many hits fill it in a fraction of a second.
+constexpr size_t crowded_room = most_room / 4 * 3;
+/// Fewer decisions than the least credit are no backlog. If they wait, this thread hardly runs, and refusing
+/// them would not help.
+constexpr size_t least_backlog = 256;
 constexpr size_t message_overhead = 256;
 
 size_t room_of(const Message& message) {
@@ -129,7 +133,7 @@ Instant Porter::step() {
 }
 
 Duration Porter::wait_of(const Queue& queue, Instant now) const {
-  return now - std::max(queue.waiting.front().arrived, free_since_);
+  return decisions_ < least_backlog ? 0ns : now - std::max(queue.waiting.front().arrived, free_since_);
 }
 
 void Porter::deliver(Instant now) {
@@ -153,6 +157,7 @@ void Porter::deliver(Instant now) {
       line_.push_back(peer);
       if (has_part) {
         load.portions.back().next_waited = wait_of(queue, now);
+        load.portions.back().crowds = room_ > crowded_room && is_large_part(queue.room, room_, line_.size());
       }
     }
   }

@@ -115,6 +115,24 @@ TEST_F(Inboxes, ABacklogWithThePorterCountsThoughNothingWaitsHere) {
   EXPECT_EQ(inbox.backlog_of(one).delay, 0ms);
 }
 
+TEST_F(Inboxes, ASessionThatCrowdsItsPorterCrowdsOnceTheLeaderHasHadTimeToCatchUp) {
+  const auto add = [&](bool crowds) {
+    inbox.add({BatchMaker(settings, intake_config, 0, 0).finish(), {one}, 0ms, 0ms, crowds});
+    drain();
+  };
+  for (const bool is_held_up : {false, true}) {
+    inbox.review(lines.time, is_held_up);
+    lines.time += 1s;
+    add(true);
+    EXPECT_FALSE(inbox.backlog_of(one).crowds);
+    lines.time += 2s;
+    add(true);
+    EXPECT_TRUE(inbox.backlog_of(one).crowds);
+  }
+  add(false);
+  EXPECT_FALSE(inbox.backlog_of(one).crowds);
+}
+
 TEST_F(Inboxes, TwoSecondsOfOneMegahertzDoNotCrowdItButThereIsAnEnd) {
   BatchMaker maker(settings, intake_config, 0, 0);
   Submissions submissions = Submissions::of(submit_of(0, 1000, RandomModules{4})).value();
@@ -140,7 +158,7 @@ TEST_F(Inboxes, TwoSecondsOfOneMegahertzDoNotCrowdItButThereIsAnEnd) {
 TEST_F(Inboxes, ABacklogKeepsNoLongListsOfModules) {
   std::vector<std::weak_ptr<const Batch>> batches;
   while (batches.size() < 2000) {
-    batches.push_back(add_batch({{one, submit_of(0, 14, AllModules{})}}));
+    batches.push_back(add_batch({{one, submit_of(0, 14, RandomModules{600})}}));
   }
   EXPECT_LT(std::ranges::count(batches, false, &std::weak_ptr<const Batch>::expired), 500);
 }

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "support/heap_growth.h"
 #include "trigger/model/candidate.h"
 #include "unit/trigger/intake_rig.h"
 
@@ -117,9 +118,36 @@ TEST_F(Porters, ABatchClosesAtSoManyRowsWindowsOrBytes) {
     return sizes();
   };
   EXPECT_THAT(sizes_for(2100, RandomModules{1}), ElementsAre(1024, 1024, 52));
-  EXPECT_THAT(sizes_for(30, AllModules{}), ElementsAre(14, 14, 2));
+  EXPECT_THAT(sizes_for(30, RandomModules{600}), ElementsAre(14, 14, 2));
   EXPECT_THAT(sizes_for(30, SequentialModules{600}), ElementsAre(14, 14, 2));
   EXPECT_THAT(sizes_for(3, ActiveModules{std::vector<Hit>(max_hits)}), ElementsAre(2, 1));
+}
+
+TEST_F(Porters, ABatchTakesNoMoreMemoryThanIsCounted) {
+  for (const auto& [count, selector] :
+       {std::pair<size_t, Selector>{4000, RandomModules{150}}, {1, AllModules{}}}) {
+    loads.clear();
+    lines.time += 1ms;
+    const HeapGrowth growth;
+    for (uint64_t first = 0; first < 20'000; first += count) {
+      send(one, submit_of(first, count, selector));
+    }
+    drain();
+    int64_t counted = 0;
+    for (const Porter::Load& load : loads) {
+      counted += static_cast<int64_t>(load.room);
+    }
+    EXPECT_LT(growth.bytes(), counted * 5 / 4) << count;
+  }
+}
+
+TEST_F(Porters, AFloodOnAllModulesMakesFewAndSmallBatches) {
+  send(one, submit_of(0, 2100, AllModules{}));
+  drain();
+  EXPECT_THAT(sizes(), ElementsAre(1024, 1024, 52));
+  EXPECT_LT(loads.at(0).room, 1024 * 256);
+  EXPECT_EQ(row_of(batch(0), 1023).modules,
+            select_modules(numbered(1023, AllModules{}), *settings, 0).value());
 }
 
 TEST_F(Porters, AHugeSenderDelaysAnotherByOneBatch) {
@@ -191,6 +219,29 @@ TEST_F(Porters, ItsOwnBacklogIsTold) {
   EXPECT_EQ(loads.at(0).portions.at(0).waited, 300ms);
   EXPECT_EQ(loads.at(0).portions.at(0).next_waited, 300ms);
   EXPECT_EQ(loads.at(1).portions.at(0).next_waited, std::nullopt);
+}
+
+TEST_F(Porters, AFewDecisionsAreNoBacklogHoweverSlowlyItRuns) {
+  send(one, submit_of(0, 100, RandomModules{600}));
+  lines.time += 3s;
+  drain();
+  EXPECT_EQ(loads.at(0).portions.at(0).waited, 0ms);
+  EXPECT_EQ(loads.at(0).portions.at(0).next_waited, 0ms);
+}
+
+TEST_F(Porters, ItTellsWhoCrowdsItBeforeThatOneHasToKeepItsDecisions) {
+  const Message large = submit_of(0, 2, ActiveModules{std::vector<Hit>(max_hits)});
+  for (size_t sent = 0; sent < 56U << 20; sent += large.body.size()) {
+    send(one, large);
+  }
+  send(other, submit_of(0, 1500));
+  EXPECT_THAT(lines.paused, IsEmpty());
+  drain();
+  EXPECT_EQ(loads.at(0).portions.at(0).part.session, one);
+  EXPECT_TRUE(loads.at(0).portions.at(0).crowds);
+  EXPECT_EQ(loads.at(1).portions.at(0).part.session, other);
+  EXPECT_FALSE(loads.at(1).portions.at(0).crowds);
+  EXPECT_FALSE(loads.at(loads.size() / 2).portions.at(0).crowds);
 }
 
 TEST_F(Porters, WhileTheSequencerStandsStillMemoryIsBoundedAndNobodyIsLate) {

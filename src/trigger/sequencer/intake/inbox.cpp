@@ -13,6 +13,8 @@ constexpr size_t most_inflation = 32;
 constexpr size_t item_overhead = 256;
 /// For so long a session that is held may keep the batches in memory that it has a part of.
 constexpr Duration longest_attachment = 1s;
+/// After a takeover or a hold-up, a Porter may be crowded for so long by what its clients have gathered.
+constexpr Duration time_to_catch_up = 2s;
 constexpr int64_t work_per_step = Budget::for_a_loop / 8;
 /// Each session makes the rest of a step longer. With a fixed part, many would leave little time to take
 /// their decisions.
@@ -34,12 +36,16 @@ Inbox::Backlog Inbox::backlog_of(const Queue& queue) const {
     return {};
   }
   return {std::max(0ns, reviewed_at_ - std::max(since, held_up_at_)),
-          bytes_ > crowded_bytes && is_large(queue)};
+          (bytes_ > crowded_bytes && is_large(queue)) ||
+              (queue.crowds_porter && reviewed_at_ > caught_up_at_.value_or(never))};
 }
 
 void Inbox::review(Instant now, bool is_held_up) {
   reviewed_at_ = now;
   held_up_at_ = is_held_up ? now : held_up_at_;
+  if (is_held_up || !caught_up_at_) {
+    caught_up_at_ = now + time_to_catch_up;
+  }
 }
 
 Inbox::Backlog Inbox::backlog_of(Peer peer) const {
@@ -66,7 +72,8 @@ void Inbox::add(Portion portion) {
   const Peer peer = portion.part.session;
   Queue& queue = queues_[peer];
   queue.porter_since = portion.next_waited ? now - *portion.next_waited : never;
-  const auto& [batch, part, waited, next_waited] = portion;
+  queue.crowds_porter = portion.crowds;
+  const auto& [batch, part, waited, next_waited, crowds] = portion;
   const size_t encoded = batch->encoded_starts[part.end] - batch->encoded_starts[part.begin];
   if (bytes_ > roomy_bytes && bytes_of(*batch, part) > item_overhead + most_inflation * encoded) {
     append(peer, queue, {Submissions(*batch, part), arrived});
@@ -216,7 +223,7 @@ bool Inbox::pass_on(Peer peer, Queue& queue) {
     hooks_.on_malformed(peer);
     return true;
   }
-  auto& [batch, part, waited, next_waited] = std::get<Portion>(*first());
+  auto& [batch, part, waited, next_waited, crowds] = std::get<Portion>(*first());
   part.begin = hooks_.on_batch(*batch, part, backlog_of(queue));
   return part.begin == part.end;
 }

@@ -35,7 +35,7 @@ class Inbox {
     /// For how long its oldest decision has waited, here or with its Porter, for a leader that was not held
     /// up.
     Duration delay{};
-    /// Whether the inbox is running out of room, and this session has a large part of it.
+    /// Whether the inbox or its Porter is running out of room, and this session has a large part of it.
     bool crowds = false;
   };
 
@@ -79,6 +79,7 @@ class Inbox {
     size_t bytes = 0;
     size_t detached = 0;           ///< So many of the first items keep no other session's rows in memory.
     Instant porter_since = never;  ///< Since when its Porter has had more of it.
+    bool crowds_porter = false;    ///< As its last Portion said.
     int64_t turn = 0;              ///< Grows by the units of budget that the session spends.
   };
 
@@ -106,6 +107,7 @@ class Inbox {
   size_t bytes_ = 0;
   Instant reviewed_at_{};
   Instant held_up_at_{};
+  std::optional<Instant> caught_up_at_;  ///< With what clients have gathered in a takeover or a hold-up.
   CoarseHistogram stays_;
 };
 
