@@ -29,6 +29,8 @@ constexpr uint64_t room_ratio = 4;
 constexpr Duration unusable_silence = 1s;
 /// A connection can die without a word, and a new one recovers from a cut sooner than TCP's backoff does.
 constexpr Duration redial_silence = 8s;
+/// Less may have been queued in this very step, and the kernel takes that whether or not the node is there.
+constexpr size_t least_backlog = 64U << 10;
 /// For how long after announce(). A leader that is deposed, or cannot know, stops calling it.
 constexpr Duration orders_lease = 500ms;
 /// While the log grows, the folders' stamps are at most this far behind it.
@@ -510,7 +512,8 @@ void StorageView::tend(StorageId node) {
   Link& link = links_[node.value];
   // On a slow network a heartbeat waits behind large blobs. A queue that drains shows life as well.
   const size_t queued = world_.queued_bytes(peer(node));
-  if (queued < std::exchange(link.queued_bytes, queued)) {
+  if (const size_t before = std::exchange(link.queued_bytes, queued);
+      before >= least_backlog && queued < before) {
     on_any_message(node);
   }
   if (!link.asked &&

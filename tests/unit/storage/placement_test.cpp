@@ -197,6 +197,18 @@ TEST_F(Placement, SparedNodesGetCopiesOnlyIfNoOtherWillDo) {
   EXPECT_GT(write(100)[slow], 0);
 }
 
+TEST_F(Placement, ASlowNodeComesBeforeOneThatTheLeaderDoesNotHear) {
+  const uint32_t unheard = *partners.rbegin();
+  std::vector<StorageId> slow;
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    if (node != unheard) {
+      slow.emplace_back(node);
+    }
+  }
+  storage.client->blobs->spare(slow, {StorageId{unheard}});
+  EXPECT_EQ(write(100)[unheard], 0);
+}
+
 TEST_F(Placement, ALocalNodeThatIsOutIsReplacedOutsideTheBudget) {
   storage.world(0).pause();
   write(400);
