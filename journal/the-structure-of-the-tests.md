@@ -53,7 +53,7 @@ Three quarters of the tests ran once in the new way, on the overloaded machine.
 
 That test cuts the leader from two storage hosts, and allows a wait of 2 s. It saw 2.5 and 5.4 s, though the probe beside it lost only 0.14 s at most.
 We suspected the two cores, and then the new disk. But on six shared cores, with both kinds of disk at once, 6 of 15 trials in memory and 4 of 15 on the real disk waited over 2 s, and up to 6.4 s.
-The standby took over late, or in two trials not within the cut's 6 s. So on starved cores the product of 972fa891 misses that promise. The test is unchanged.
+The standby took over late, or in two trials not within the cut's 6 s. So on starved cores the product of 972fa891 misses that promise. The test is unchanged. The causes were found later ([1480](bugs/1480-a-challenger-loses-every-swap.md)).
 
 ## Not done
 

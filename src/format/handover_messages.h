@@ -47,6 +47,10 @@ struct Fitness {
   bool is_prepared = false;
   bool is_in_office = false;
   MachinePace pace;
+
+  Since<6> version_6;
+  /// It is trying to take over from the leader of this epoch, who is cut off from something that it reaches.
+  std::optional<Epoch> challenges;
 };
 
 /// An operator's request to the leader, which may be repeated. Any trigger node answers with a HandoverState.

@@ -16,7 +16,7 @@ Fitness Candidacy::on_probe(const Probe& probe, Standby* standby, absl::Function
   if (standby == nullptr) {
     return {.obstacle = "in office", .is_in_office = true};
   }
-  Fitness fitness{.obstacle = standby->obstacle()};
+  Fitness fitness{.obstacle = standby->obstacle(), .challenges = standby->challenges()};
   if (probe.offers_lead) {
     const Instant now = world_.now();
     offered_ = {is_offered() ? offered_.begin : now, now + offer_lapse};

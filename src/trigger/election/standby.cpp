@@ -224,9 +224,11 @@ bool Standby::leader_has_failed(const Office& office) {
   // would hide the clean end of its log.
   const bool is_urgent = state.phase != RunPhase::stopped && state.ending == LogEnding::none;
   const Duration patience = is_urgent ? exit_watch_.patience().value_or(takeover_delay) : takeover_delay;
-  return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
-                           extra) ||
-         is_chosen_by(office) || (!office.successor && office.holder == context_.self.index) ||
+  const TriggerId accepted = trigger_id(state.run, state.counts.accepted);
+  const bool is_challenged = challenge_.is_due(office, accepted, relay_.has_stranded_client(), extra);
+  challenges_ = is_challenged ? std::optional(office.epoch) : std::nullopt;
+  return is_challenged || is_chosen_by(office) ||
+         (!office.successor && office.holder == context_.self.index) ||
          seen_at_ - changed_at_ >= patience + extra;
 }
 

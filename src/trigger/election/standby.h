@@ -54,6 +54,8 @@ class Standby {
   bool is_ready() const;
   /// Why it should not be handed the lead, in plain words.
   std::optional<std::string> obstacle() const;
+  /// As in Fitness. Its claims lose against a leader that swaps many times a second, so that has to give way.
+  std::optional<Epoch> challenges() const { return challenges_; }
   /// Until then it reads etcd with hardly a pause, and takes over from the leader of `yielded`.
   void follow_closely(Instant until, std::optional<Epoch> yielded);
   /// Whether it has both heard from etcd and reached the head since then.
@@ -89,6 +91,7 @@ class Standby {
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   Relay relay_;
   Challenge challenge_;
+  std::optional<Epoch> challenges_;
   ExitWatch exit_watch_;
   Forbearance forbearance_;
 

@@ -48,6 +48,11 @@ void Succession::step(std::optional<Epoch> epoch, bool has_hung_porter) {
     offer_ = {best, now, std::nullopt, std::string(hung_porter)};
     spdlog::warn("offering the lead to {}: {}", best->node->name, offer_->reason);
   }
+  const auto challenges = [epoch](const Colleague& one) { return one.fitness.challenges == epoch; };
+  if (const Colleague* const best = leads && !offer_ ? colleagues_.best(challenges) : nullptr) {
+    offer_ = {best, now, std::nullopt, "it was cut off from nodes or clients that the other reaches"};
+    spdlog::warn("offering the lead to {}: {}", best->node->name, offer_->reason);
+  }
   if (const auto verdict = leads && !offer_ ? slowness_.judge() : std::nullopt) {
     spdlog::warn("offering the lead to {}: {}", verdict->quicker->node->name, verdict->cause);
     offer_ = {verdict->quicker, now, verdict->blames_network ? epoch : std::nullopt,

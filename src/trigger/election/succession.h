@@ -37,8 +37,8 @@ class Succession {
   /// long.
   bool is_complete() const { return offer_ && offer_->to->fitness.is_in_office; }
 
-  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow, or some clients
-  /// are not heard.
+  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow, some clients
+  /// are not heard, or a standby challenges it (challenge.h).
   void step(std::optional<Epoch> epoch, bool has_hung_porter);
 
  private:

@@ -96,6 +96,26 @@ TEST_P(Scenario, ANewLeaderStillWaitsForAReadoutNodeThatHasJustFailed) {
   EXPECT_EQ(answered(trial.submit(decision()), 6s).complete, true);
 }
 
+/// It swaps again before a standby has read the pages that a claim needs.
+TEST_P(Scenario, ABusyLeaderGivesWayIfItCannotReachEitherCopy) {
+  Trial& trial = begin(small_config({.storage = 4}));
+  trial.cluster.etcd.latency = 10ms;
+  trial.cluster.network.conditions.delay = 3ms;
+  const auto cut = [&](const Node& node, uint32_t first_storage) {
+    for (const uint32_t storage : {first_storage, first_storage + 1}) {
+      trial.faults.cut(node.id, trial.node(Role::storage, storage).id, 1h);
+    }
+  };
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    cut(builder, 2);
+  }
+  const Workload workload(trial, {.every = 1ms, .window = 1ms});
+  trial.run_for(1500ms);
+  cut(trial.leader(), 0);
+  trial.run_for(1200ms);
+  EXPECT_EQ(answered(trial.submit(decision()), 1s).complete, true);
+}
+
 TEST_P(Scenario, StripedModulesAreTrustedAgainAfterOneOfTheirNodesWasFrozen) {
   Config config = small_config({.readouts = 10});
   config.detector = {.modules = 10, .links_per_module = 10, .channels = 1, .sample_period = 1ms};
