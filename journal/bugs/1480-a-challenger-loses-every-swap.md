@@ -15,6 +15,7 @@ It won only in a pause. A trace showed two to five lost claims within 0.2 s. Pag
 
 **Figures.** With this fix and [1482](1482-builders-prefer-an-unheard-node.md) alone, the waits stayed long, which led to [1481](1481-a-queued-message-counts-as-a-sign-of-life.md).
 With all three, none of 12 trials waited over 2 s, at three clusters on four shared cores. The figures before the fixes were taken at four clusters, and do not compare.
+At four clusters and a load average near 200, the cluster test still waited 3.1 s once. The offer came after 1.2 s, the hand-over took 0.7 s, and the opening pages 0.8 s. Those two usually took 0.1 to 0.3 s together.
 
 **Test.** `Scenario.ABusyLeaderGivesWayIfItCannotReachEitherCopy` fails on all six seeds without the fix.
 
