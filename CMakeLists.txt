@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Pluck VERSION 0.2.0 LANGUAGES C CXX)
+project(Pluck VERSION 0.2.1 LANGUAGES C CXX)
 
 option(PLUCK_TESTS "Build the tests" ON)
 option(PLUCK_WERROR "Treat warnings as errors" OFF)

@@ -130,6 +130,7 @@ def test_no_restart_or_pause_lets_a_wrong_time_in(running, mishap):
     stage.play(meanwhile)
 
 
+@pytest.mark.timed  # A packet that leaves 150 ms late has a true timestamp.
 def test_a_board_that_boots_ahead_is_not_believed_while_its_packets_wait_for_the_receiver(running):
     def ahead(error_ms):
         return Story(5000).misstamp(range(BEGIN, ms(3000)), ms(error_ms)).may_lose(during(3000, 3460))

@@ -1,15 +1,12 @@
 """The Debian package, unpacked outside the checkout and used as a new host or a trigger farm would."""
 
 import re
-import shutil
 import subprocess
 import sys
 import time
 import tomllib
 from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 import harness.cluster
 from checker.detector import MS, US
@@ -28,12 +25,6 @@ def run(*command, **options):
     return done.stdout + done.stderr
 
 
-@pytest.fixture
-def folder(tmp_path):
-    yield tmp_path
-    shutil.rmtree(tmp_path)
-
-
 def check_units(root):
     """systemd wants the programs to exist, so it is shown copies of the units that name the unpacked one."""
     units = root / "units"
@@ -45,10 +36,10 @@ def check_units(root):
     )
 
 
-def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured):
-    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder, cwd=folder)
-    (package,) = folder.glob("pluck_*.deb")
-    root = folder / "unpacked"
+def test_the_unpacked_package_does_the_main_job(tmp_path, monkeypatch, configured):
+    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", tmp_path, cwd=tmp_path)
+    (package,) = tmp_path.glob("pluck_*.deb")
+    root = tmp_path / "unpacked"
     run("dpkg", "-x", package, root)
     depends = set(re.findall(r"(?:^|, )([\w.+-]+)", run("dpkg-deb", "--field", package, "Depends")))
     assert {"etcd-server", "python3-numpy", "libssl3", "libisal2", "libstdc++6"} <= depends
@@ -101,9 +92,9 @@ def build_example(name, prefix):
     return build / name
 
 
-def test_a_trigger_farm_built_on_the_installed_library(folder, running, cleanup):
-    run("cmake", "--install", BUILD, "--prefix", folder / "installed")
-    prefix = (folder / "installed").rename(folder / "moved")
+def test_a_trigger_farm_built_on_the_installed_library(tmp_path, running, cleanup):
+    run("cmake", "--install", BUILD, "--prefix", tmp_path / "installed")
+    prefix = (tmp_path / "installed").rename(tmp_path / "moved")
     assert not [file for file in prefix.rglob("*.cmake") if str(BUILD.parent) in file.read_text()]
     with ThreadPoolExecutor() as pool:
         examples = ["trigger_farm", "ring_writer", "online_filter"]
@@ -113,12 +104,12 @@ def test_a_trigger_farm_built_on_the_installed_library(folder, running, cleanup)
     cluster = running(settings={"detector.hold_s": 1, "admission.max_wait_s": 600})
     farms = {}
     for name in "abc":
-        with open(folder / name, "w") as output:
+        with open(tmp_path / name, "w") as output:
             farms[name] = subprocess.Popen([program, cluster.config, name, "8"], stdout=output)
         cleanup.callback(farms[name].kill)
 
     def last_lines(name):
-        return (folder / name).read_text().splitlines()[-1:]
+        return (tmp_path / name).read_text().splitlines()[-1:]
 
     def await_busy(modules):
         eventually(lambda: all(last_lines(name) == [f"busy modules: {modules}"] for name in farms), modules)
@@ -143,7 +134,7 @@ def test_a_trigger_farm_built_on_the_installed_library(folder, running, cleanup)
     keys = [record["key"] for record in cluster.objects("list", "--run", 1)]
     for name, farm in farms.items():
         assert farm.wait(PATIENCE_S) == 0
-        saved, _, passed_over = map(int, re.findall(r"\d+", (folder / name).read_text().splitlines()[-1]))
+        saved, _, passed_over = map(int, re.findall(r"\d+", (tmp_path / name).read_text().splitlines()[-1]))
         workers = [key.split("-")[0] for key in keys if key.startswith(name)]
         assert saved == len(workers) and len(set(workers)) == 8 and passed_over > 0
     assert cluster.verifies(1)
