@@ -39,6 +39,40 @@ All offer 250 kHz for 10 s, with three modules and 100 µs for each trigger.
 
 On the shared machine the sequencer lacked processor time, so only the last column means much there. Prompt traffic at 250 kHz on the quiet machine cost the same with the second build as before: 0.69 cores for the sequencer, 1.1 for the shards and 1.1 for the readout nodes.
 
+### The whole cure, on a quiet machine
+
+This is 496043ae with the same load, from four clients, with new random traffic each time. It had 16 of 32 cores: six for the control hosts, eight for the data hosts and two for the clients. The samples were not verified. Later commits, such as 84ef4431, were not measured.
+
+| Run | Saved, kHz | `busy` | p99, ms | The last answer after the load, s | Takeovers | Incomplete |
+|---|---|---|---|---|---|---|
+| 1 | 237 | 4.3% | 312 | 0.10 | 0 | 0 |
+| 2 | 224 | 6.4% | 478 | 0.44 | 0 | 0 |
+| 3 | 226 | 8.0% | 325 | 0.19 | 0 | 0 |
+| 4 | 224 | 9.4% | 549 | 0.11 | 0 | 0 |
+| 5 | 239 | 3.8% | 304 | 0.09 | 0 | 0 |
+
+**The aim is met in five runs of five:** 150 kHz, no incomplete record, no takeover, and every answer within 2 s. **250 kHz does not hold,** since some are refused and the p99 is over 250 ms. The sequencer takes 0.90 to 0.93 cores, and the data hosts 7.3 to 7.4 of their 8.
+The readout nodes take 2.2 cores, against 1.0 for prompt traffic. In a sixth run, which was profiled and saved 211 kHz, 58% of one node's time went to copying and prefetching samples. No function had over 5.1% of the leader's.
+
+Two harder cases ran once each:
+
+- **All builders stand still for 3 s, and the leader is killed meanwhile.** No record was incomplete, and all was answered 0.2 s after the load. But next to nothing was saved for five seconds, the last two of them after the builders were back.
+- **Delays of up to 9.8 s, in a buffer of 10.** It saved 184 kHz with no takeover, and refused 25%. 13,549 records were incomplete, none of them after `accepted`. We did not look at their reasons.
+
+Lighter loads ran twice in turn with 972fa891, beside 2 kHz of prompt decisions, and with another cluster under load on the other 16 cores. A third round did not fit the time. A star marks a run in which the machine's own host held its processors back.
+
+| Load | 972fa891: kHz (p99, ms) | 496043ae |
+|---|---|---|
+| 150 kHz, all 6 s late | 148 (99), 148 (116)* | 149 (206)*, 149 (115) |
+| 50 kHz, late by 0 to 8 s | 50 (175), 49 (143)* | 50 (124)*, 50 (182) |
+| 150 kHz, late by 0 to 8 s | 69 (7,314) with 1,625 incomplete; 7 (26,306)* with two takeovers | 146 (448)* with 1.9% refused; 147 (278) |
+| The prompt ones beside that: p99 | 5,469, 16,508* | 362*, 202 |
+
+So 150 kHz of scattered decisions narrowly misses the p99 of 250 ms. A part of the new build's records was verified after the last two loads, and was right.
+**The sequencer pays for late decisions:** 0.65 and 0.66 cores where it took 0.50 and 0.55 in the first row, and 0.61 and 0.64 for 0.44 and 0.48 in the second. Each shard fell from 0.3 to 0.2. We did not find out which change costs that.
+
+We did not try a `time_to_spare` of 2.75 s, with which a window that is put off would outlast a takeover of 2 s.
+
 ## Options that lost
 
 - **Exact changes in each Keep.** This was the first plan, and lost on paper. A module has at most 1,500 ranges here, and 250 change in each round, so the Keep shrinks by less than half once the spans are counted. A lookup for each span costs more than listing all. And a node must rewrite its stored Keep and the lists for the rings' writers whole in any case, since their layout is fixed. So a Keep's cost is bounded by time and not by its changes.

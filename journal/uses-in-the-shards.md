@@ -29,6 +29,28 @@ In turn, on `mixed`, the shards took 5.6, 5.5 and 5.0 µs for a trigger before, 
 
 On 30 loopback hosts, with the leader's threads getting a third to a half of a core each, 21 ms windows at 200 kHz saved 14,500 a second before, and 35,000 to 41,000 after. 19 ms saved 40,000, and 71,000 to 99,000. These were not in turn, and show little more than a direction.
 
+## On a quiet machine
+
+`bench-sequencing --array --seed 1 --rate 500000 --seconds 2 --clients N` on 32 cores, in turn, in ns for each trigger. There was time for only two rounds with 4 clients and one with 256. Other changes also lie between these commits, most of them between the first two.
+
+| Build | Shards, 4 clients | 256 | Sequencer, 4 | 256 | Porters, 4 | 256 |
+|---|---|---|---|---|---|---|
+| 933e551b, before | 3,536, 3,369 | 3,713 | 1,533, 1,458 | 1,709 | 829, 920 | 1,117 |
+| d1583ccb, with uses | 2,961, 2,851 | 2,934 | 1,623, 1,583 | 1,672 | 567, 565 | 682 |
+| dfa0f6a3, with the porters' batches too | 3,259, 2,674 | 2,714 | 1,634, 1,562 | 1,683 | 675, 501 | 555 |
+
+So by d1583ccb the shards take 15 to 21% less, and with 4 clients the sequencer takes 6 and 9% more. In a whole cluster at 500 kHz from 4 clients, 496043ae's shards took 2.4 to 2.9 µs where 972fa891's took 4.2 to 4.9.
+**That raised no rate,** because [the sequencer is the limit](porters-make-batches.md#on-a-quiet-machine).
+
+**The cliff at 20 ms is gone.** These offer 200 kHz for 4 s on 16 cores, twice in turn, with another cluster under load on the other 16. A star marks a run in which the machine's own host held its processors back. One record in 64 was verified, and was right.
+
+| Windows | 972fa891: kHz (p99, ms) | 496043ae |
+|---|---|---|
+| 19 ms | 180 (2,483), 197 (587)* | 180 (1,124)*, 198 (641) |
+| 21 ms | 92 (2,332), 88 (2,038)*; 49% and 40% refused | 195 (304)*, 198 (234); none refused |
+
+Only the last of those runs is within a p99 of 250 ms. At 21 ms the sequencer takes 0.82 to 0.84 cores. The loads of 19 ms came first, and we did not find why they waited longer.
+
 ## Wrong guesses, and what stands in the way
 
 We expected the shards to fall from 6 to 2 µs. Planning is still about 1.7 µs, where an experiment with warm caches, one thread and no messages took 0.6 to 0.7.
