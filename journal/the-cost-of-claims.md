@@ -87,7 +87,7 @@ We did not try a `time_to_spare` of 2.75 s, with which a window that is put off 
 
 A late trigger that is put off has no claim for up to 750 ms. If all trigger nodes fail just then, and stay away until its window has left the rings, its record has gaps. Its client has not heard `accepted`. Before, that moment was one round of Keeps.
 
-The simulator now charges each range in a Keep to its node, and fails a trial in which a node falls a second behind.
+The simulator now charges each range in a Keep to its node, and fails a trial in which a node falls a second behind. No trial has yet been shown to fail by that: the scenario written for it passes without the rests too, and only the unit tests of `ClaimBook` notice their loss.
 
 Two more costs were found later by reading, by a model that wrote none of the code. Neither has been run.
 
