@@ -178,7 +178,7 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
     const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /
                           (!is_page && view_.is_much_emptier(node) ? emptier_node_weight : 1);
-    return std::tuple(slow || unheard || !named, is_late, view_.room(node) < put.ref.size, unheard, spared,
+    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared,
                       shares_rack(node), fuller, duty != LogDuty::control, slow, duty, !view_.is_local(node),
                       owed, world_.random());
   };

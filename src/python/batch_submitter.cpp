@@ -29,10 +29,10 @@ BatchSubmitter::BatchSubmitter(SharedTarget target) : target_(std::move(target))
   }
 }
 
-std::shared_ptr<Batch> BatchSubmitter::send(std::vector<Decision> decisions) {
+std::shared_ptr<SentBatch> BatchSubmitter::send(std::vector<Decision> decisions) {
   const std::shared_ptr<SubmitClient> sender = client();
   const size_t count = decisions.size();
-  auto batch = std::make_shared<Batch>(Batch{std::vector<Outcome>(count), count, count});
+  auto batch = std::make_shared<SentBatch>(SentBatch{std::vector<Outcome>(count), count, count});
   uint64_t tag = 0;
   if (count > 0) {
     const std::lock_guard lock(mutex_);
@@ -52,7 +52,7 @@ void BatchSubmitter::wait_for_room() {
   wait_unless_locked_out(never, [&](Instant until) { return client()->submit({}, until); });
 }
 
-bool BatchSubmitter::wait(const Batch& batch, bool final, Instant deadline) {
+bool BatchSubmitter::wait(const SentBatch& batch, bool final, Instant deadline) {
   return wait_unless_locked_out(deadline, [&](Instant until) {
     std::unique_lock lock(mutex_);
     return changed_.wait_until(lock, until,
@@ -60,7 +60,7 @@ bool BatchSubmitter::wait(const Batch& batch, bool final, Instant deadline) {
   });
 }
 
-std::vector<Outcome> BatchSubmitter::outcomes(const Batch& batch) {
+std::vector<Outcome> BatchSubmitter::outcomes(const SentBatch& batch) {
   const std::lock_guard lock(mutex_);
   return batch.outcomes;
 }
@@ -108,7 +108,7 @@ void BatchSubmitter::on_event(const DecisionEvent& event) {
   using enum DecisionEvent::Kind;
   const std::lock_guard lock(mutex_);
   const auto found = std::prev(open_.upper_bound(event.tag));
-  Batch& batch = *found->second;
+  SentBatch& batch = *found->second;
   Outcome& outcome = batch.outcomes.at(event.tag - found->first);
   const bool is_first = outcome.kind == unknown;
   if (event.kind != unknown || event.is_lost()) {

@@ -17,7 +17,7 @@ struct Outcome {
 };
 
 /// Decisions that were sent together. Only their BatchSubmitter touches it.
-struct Batch {
+struct SentBatch {
   std::vector<Outcome> outcomes;
   size_t unanswered = 0;
   size_t open = 0;
@@ -31,11 +31,11 @@ class BatchSubmitter {
   /// Waits for a leader.
   explicit BatchSubmitter(SharedTarget target);
 
-  std::shared_ptr<Batch> send(std::vector<Decision> decisions);
+  std::shared_ptr<SentBatch> send(std::vector<Decision> decisions);
   void wait_for_room();
   /// Waits until each decision has had its final event, or else its first.
-  bool wait(const Batch& batch, bool final, Instant deadline);
-  std::vector<Outcome> outcomes(const Batch& batch);
+  bool wait(const SentBatch& batch, bool final, Instant deadline);
+  std::vector<Outcome> outcomes(const SentBatch& batch);
   void drain();
   /// Gives up what is open.
   void close();
@@ -54,7 +54,7 @@ class BatchSubmitter {
   SharedTarget target_;
   std::mutex mutex_;  ///< Guards all that follows, and the batches.
   std::condition_variable changed_;
-  std::map<uint64_t, std::shared_ptr<Batch>> open_;  ///< By first tag.
+  std::map<uint64_t, std::shared_ptr<SentBatch>> open_;  ///< By first tag.
   uint64_t next_tag_ = 0;
   std::optional<BusyState> busy_;
   std::optional<BusyState> last_returned_;

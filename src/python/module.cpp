@@ -135,7 +135,7 @@ void bind_stream(py::module_& module, const char* name, auto open) {
 }
 
 void bind_submitter(py::module_& module) {
-  const py::class_<Batch, std::shared_ptr<Batch>> opaque(module, "Batch");
+  const py::class_<SentBatch, std::shared_ptr<SentBatch>> opaque(module, "Batch");
   py::class_<BoundSubmitter>(module, "Submitter")
       .def(py::init([](const SharedTarget& target) {
         return unlocked([&] { return std::make_unique<BoundSubmitter>(target); });
@@ -146,12 +146,12 @@ void bind_submitter(py::module_& module) {
              return unlocked([&] { return self->send(std::move(decisions)); });
            })
       .def("wait",
-           [](const BoundSubmitter& self, const Batch& batch, bool final, std::optional<double> timeout) {
+           [](const BoundSubmitter& self, const SentBatch& batch, bool final, std::optional<double> timeout) {
              const Instant deadline = timeout ? deadline_after(from_seconds(*timeout)) : never;
              return unlocked([&] { return self->wait(batch, final, deadline); });
            })
       .def("outcomes",
-           [](const BoundSubmitter& self, const Batch& batch, const py::list& decisions) {
+           [](const BoundSubmitter& self, const SentBatch& batch, const py::list& decisions) {
              return to_python(unlocked([&] { return self->outcomes(batch); }), decisions);
            })
       .def("busy_state", [](const BoundSubmitter& self) { return to_python(self->busy_state()); })

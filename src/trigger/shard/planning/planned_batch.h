@@ -42,7 +42,7 @@ class PlannedBatch {
     return states_.size() - 1;
   }
   /// The row in hand needs the source.
-  void add(Source& source, bool waits) {
+  void add(SampleSource& source, bool waits) {
     if (std::exchange(source.last_stint, stint_) != stint_) {
       source.last_use = uses_.size();
       uses_.emplace_back().source = &source;
@@ -61,9 +61,10 @@ class PlannedBatch {
 
   /// Those of a planned row, in the order in which they were added.
   auto sources_of(uint32_t row) const {
-    return edges_of(row) | std::views::transform([this](uint32_t use) -> Source& { return source_of(use); });
+    return edges_of(row) |
+           std::views::transform([this](uint32_t use) -> SampleSource& { return source_of(use); });
   }
-  Source& source_of(uint32_t use) const { return *uses_[use].source; }
+  SampleSource& source_of(uint32_t use) const { return *uses_[use].source; }
   bool is_open(uint32_t row) const { return states_[row].open > 0; }
   /// For what a row waits for apart from its uses. The second returns whether that has closed it.
   void hold_open(uint32_t row) { ++states_[row].open; }
@@ -114,7 +115,7 @@ class PlannedBatch {
 
  private:
   struct Use {
-    boost::intrusive_ptr<Source> source;
+    boost::intrusive_ptr<SampleSource> source;
     absl::InlinedVector<uint16_t, 8> waiting;  ///< Those of its rows that it has open. They ascend.
   };
   struct State {

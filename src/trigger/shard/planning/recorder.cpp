@@ -119,7 +119,7 @@ bool Recorder::release_uses() {
 
 void Recorder::release(UseRef ref) {
   PlannedBatch& batch = *ref.batch;
-  const Source& source = batch.source_of(ref.use);
+  const SampleSource& source = batch.source_of(ref.use);
   const Task* task = source.is_window ? nullptr : static_cast<const Task*>(&source);
   const auto goes_on_waiting = [&](uint32_t row) {
     budget_.spend(1);
@@ -201,7 +201,7 @@ void Recorder::note_held_up(RowRef row) {
 /// Of its tasks.
 bool Recorder::has_all_but(RowRef row, const SharedLinks& links) {
   budget_.spend(1 + row.sources().size());
-  return std::ranges::all_of(row.sources(), [&](Source& source) {
+  return std::ranges::all_of(row.sources(), [&](SampleSource& source) {
     if (source.is_window) {
       return true;
     }
@@ -223,7 +223,7 @@ void Recorder::try_interim(TriggerId id, const SharedLinks& silent) {
     parked_.insert(held_up_.extract(found));
     return;
   }
-  for (Source& source : row.sources()) {
+  for (SampleSource& source : row.sources()) {
     auto* window = source.is_window ? static_cast<SharedWindow*>(&source) : nullptr;
     if (window != nullptr && !window->is_finished() && window->listed_but != silent) {
       if (!window->is_closed || !has_all_but(window->row(), silent)) {
@@ -243,7 +243,7 @@ void Recorder::list_packs(SharedWindow& window) {
   window.pack_ends.clear();
   window.missing.clear();
   std::vector<const Task*> tasks;
-  for (const Source& source : row.sources()) {
+  for (const SampleSource& source : row.sources()) {
     tasks.push_back(static_cast<const Task*>(&source));
   }
   // Each extension of the window may have added the same task.
@@ -271,7 +271,7 @@ void Recorder::finish(SharedWindow& window) {
   to_release_.insert(to_release_.end(), uses.begin(), uses.end());
 }
 
-bool Recorder::list_once(Source& source) {
+bool Recorder::list_once(SampleSource& source) {
   const bool is_new = std::exchange(source.last_round, round_) != round_;
   if (is_new) {
     source.list_place = pieces_->lists.size();
@@ -286,7 +286,7 @@ void Recorder::add_piece(RowRef row, const SharedLinks& awaited) {
   std::vector<ListPrefix>& prefixes = pieces_->prefixes;
   const size_t first = prefixes.size();
   std::vector<Gap> missing;
-  for (Source& source : row.sources()) {
+  for (SampleSource& source : row.sources()) {
     if (source.is_window) {
       const auto& window = static_cast<const SharedWindow&>(source);
       PLUCK_CHECK(awaited != nullptr || window.is_finished());

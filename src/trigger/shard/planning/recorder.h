@@ -52,7 +52,7 @@ class Recorder {
   void finish(SharedWindow& window);
   void add_piece(RowRef row, const SharedLinks& awaited);
   /// Whether the source's packs were not in this round's pieces yet.
-  bool list_once(Source& source);
+  bool list_once(SampleSource& source);
 
   Geometry detector_;
   Budget& budget_;

@@ -8,10 +8,10 @@ namespace pluck {
 
 /// The union of long windows on one module that end at nearly the same time. It is a source to its triggers,
 /// and is itself planned as a batch of one row.
-struct SharedWindow final : Source {
+struct SharedWindow final : SampleSource {
   /// It has no samples yet.
   SharedWindow(const RowRef& trigger, ModuleId own_module, size_t most_jobs)
-      : Source(true), module(own_module), most_shared_jobs(most_jobs) {
+      : SampleSource(true), module(own_module), most_shared_jobs(most_jobs) {
     FetchBatch one{.terms = trigger.batch->terms(), .modules = {module}};
     one.end_row({.id = trigger.id(), .samples = {trigger.samples().begin, trigger.samples().begin}});
     plan.emplace(std::move(one), trigger.batch->round(), this);

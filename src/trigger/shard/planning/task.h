@@ -18,11 +18,11 @@ struct UseRef {
 
 /// Where rows get samples from: a Task or a SharedWindow. It never leaves its Planner, which only one thread
 /// runs at a time.
-struct Source : boost::intrusive_ref_counter<Source, boost::thread_unsafe_counter> {
-  explicit Source(bool window) : is_window(window) {}
-  Source(const Source&) = delete;
-  Source& operator=(const Source&) = delete;
-  virtual ~Source() = default;
+struct SampleSource : boost::intrusive_ref_counter<SampleSource, boost::thread_unsafe_counter> {
+  explicit SampleSource(bool window) : is_window(window) {}
+  SampleSource(const SampleSource&) = delete;
+  SampleSource& operator=(const SampleSource&) = delete;
+  virtual ~SampleSource() = default;
 
   bool is_window;
   uint64_t last_row = 0;    ///< The turn of the row that last took it up, so that a row lists it once.
@@ -35,13 +35,13 @@ struct Source : boost::intrusive_ref_counter<Source, boost::thread_unsafe_counte
 };
 
 /// The planner's side of a job and its retries.
-struct Task final : Source {
+struct Task final : SampleSource {
   struct PassingGaps {
     uint64_t round = 0;     ///< In which they were reported.
     std::vector<Gap> gaps;  ///< Merged.
   };
 
-  Task() : Source(false) {}
+  Task() : SampleSource(false) {}
 
   /// Whether a trigger on these modules, which ascend, has to wait for it.
   bool keeps_waiting(std::span<const ModuleId> modules) const {
