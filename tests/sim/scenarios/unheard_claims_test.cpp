@@ -44,5 +44,20 @@ TEST_P(UnheardClaims, TakeNoHoldFromAnAcceptedTriggerThatTheRingsWriterMustRescu
   EXPECT_EQ(answered(promised).complete, true);
 }
 
+/// With more nodes than shards, some shard has the silent one and others too.
+TEST_P(Scenario, NoTriggerIsAcceptedWhileOneOfItsReadoutNodesIsSilent) {
+  Config config = small_config({.readouts = 16});
+  config.detector.modules = 16;
+  config.selection.weights.resize(config.detector.modules, 1);
+  Trial& trial = begin(config);
+  trial.run_for(300ms);
+  trial.faults.pause(trial.node(Role::readout, 1).id, 1s);
+  const Attempt& attempt = trial.submit(decision(AllModules{}));
+  trial.run_for(800ms);
+  EXPECT_TRUE(trial.ledger.find(attempt.decision));
+  EXPECT_FALSE(attempt.trigger);
+  EXPECT_EQ(answered(attempt).complete, true);
+}
+
 }  // namespace
 }  // namespace pluck::sim
