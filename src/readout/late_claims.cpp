@@ -1,7 +1,5 @@
 #include "readout/late_claims.h"
 
-#include <limits>
-
 #include "readout/keep_assembler.h"
 #include "ring/frame.h"
 
@@ -17,7 +15,10 @@ std::map<ModuleId, SampleSet> frames_before(SampleIndex end, const Keep& keep) {
       std::vector<SampleRange> old = std::move(frames[claim.module].ranges);
       add_whole_frames({claim.ranges.begin(), first_young}, old);
       SampleSet& set = frames[claim.module] = union_of(std::move(old));
-      set.remove({whole_frames({SampleIndex{0}, end}).end, SampleIndex{std::numeric_limits<int64_t>::max()}});
+      // `end` may be that of all frames, which cannot be rounded up.
+      if (!set.empty() && set.ranges.back().end > end) {
+        set.remove({whole_frames({SampleIndex{0}, end}).end, set.ranges.back().end});
+      }
     }
   }
   return frames;
