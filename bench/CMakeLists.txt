@@ -11,5 +11,7 @@ target_include_directories(bench-waits PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 # Its own stand-ins for the codec come first.
 target_link_options(bench-waits PRIVATE LINKER:--allow-multiple-definition)
 target_link_libraries(bench-waits PRIVATE pluck_bench pluck_builder pluck_trigger CLI11::CLI11)
+add_executable(bench-hits hits.cpp)
+target_link_libraries(bench-hits PRIVATE pluck_hits CLI11::CLI11)
 add_executable(bench-peeking peeking.cpp)
 target_link_libraries(bench-peeking PRIVATE pluck_client CLI11::CLI11)

@@ -36,8 +36,8 @@ class InstantCluster final : public TurnWorld, public BlobStore, public Register
     ++counts_.pages;
     after(about(delays_.store_ms), std::bind_front(std::move(done), new_blob()));
   }
-  void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
-                std::function<void(bool)> on_third) override {
+  void put_page(const BlobLabel& label, std::vector<Bytes> parts, Checksum /*sum*/,
+                std::function<void(BlobRef)> done, std::function<void(bool)> on_third) override {
     put(label, std::move(parts),
         [done = std::move(done), on_third = std::move(on_third)](const BlobRef& ref) {
           done(ref);

@@ -50,6 +50,7 @@ LEADER_THREADS = {
     "lone worker": "Planner",
     "worker": "Workers",
     "porter": "Porters",
+    "scribe": "Scribe",
     "other": "Other",
 }
 

@@ -11,8 +11,10 @@
 #include "format/pace_messages.h"
 #include "instant_cluster.h"
 #include "model_hosts.h"
+#include "net/frame.h"
 #include "striped_config.h"
 #include "trigger/commit/late_witnesses.h"
+#include "trigger/commit/scribe.h"
 #include "trigger/porter/reception.h"
 #include "trigger/sequencer/leader.h"
 #include "trigger/shard/shard_seats.h"
@@ -69,6 +71,46 @@ struct Peak {
   void end_tenth(uint64_t count) { most = std::max(most, count - std::exchange(before, count)); }
 };
 
+/// What the leader sends, by the kind of message.
+class PortCount {
+ public:
+  void add(const Message& message) {
+    Sum& sum = sums_[name_of(message.kind)];
+    ++sum.messages;
+    sum.bytes += sizeof(FrameHeader) + message.body.size() + message.payload.size();
+  }
+
+  /// Of a page's three copies, one leaves the leader's host at high rates, and otherwise two do.
+  void print(const InstantCluster::Counts& log, uint64_t records) {
+    sums_["one copy of the pages"] = {log.pages, log.page_bytes};
+    for (const auto& [name, sum] : sums_) {
+      fmt::print("sent as {}: {:.1f} bytes for each, in {} messages\n", name,
+                 static_cast<double>(sum.bytes) / static_cast<double>(records), sum.messages);
+    }
+  }
+
+ private:
+  struct Sum {
+    uint64_t messages = 0;
+    uint64_t bytes = 0;
+  };
+
+  static std::string_view name_of(MessageKind kind) {
+    switch (kind) {
+      case Answers::kind:
+        return "answers";
+      case Job::kind:
+        return "jobs";
+      case Keep::kind:
+        return "Keeps";
+      default:
+        return "others";
+    }
+  }
+
+  std::map<std::string_view, Sum> sums_;
+};
+
 struct Setup {
   uint32_t clients = 4;
   uint32_t shard_threads = 0;
@@ -93,7 +135,8 @@ class Rig final : public Machine {
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
         leader_({reception_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
-                 config.nodes_of(Role::trigger).front(), archive_},
+                 config.nodes_of(Role::trigger).front(), archive_, no_successor, nullptr, 0, &reception_,
+                 &scribe_},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
         setup_(setup),
@@ -152,6 +195,7 @@ class Rig final : public Machine {
     }
     turns_.costs.clear();
     keep_bytes_ = 0;
+    port_ = {};
     cluster_.take_counts();
     Peak records_peak;
     Peak jobs_peak;
@@ -181,6 +225,7 @@ class Rig final : public Machine {
                keep_bytes_, 1e3 * seconds(total_wait_) / static_cast<double>(records));
     fmt::print("the most in 0.1 s: {} records, {} jobs, {} bytes of log and {} of Keeps\n", records_peak.most,
                jobs_peak.most, log_peak.most, keeps_peak.most);
+    port_.print(log, records);
     for (const auto& [name, cost] : turns_.costs) {
       fmt::print("{}: {} ns for each on {} threads; longest turn {} us\n", name, cost.busy.count() / records,
                  cost.threads.size(), cost.longest / 1us);
@@ -249,6 +294,7 @@ class Rig final : public Machine {
 
   void answer_all(TurnWorld& world) {
     for (const auto& [peer, message] : world.take_sent()) {
+      port_.add(message);
       keep_bytes_ += message.kind == Keep::kind ? message.body.size() : 0;
       dispatch<AskBuilder, Job, Keep, Answers, BatchPace>(message, [&](const auto& body) {
         if (!is_lost(peer)) {
@@ -297,6 +343,7 @@ class Rig final : public Machine {
   InstantCluster cluster_;
   Turns& turns_ = cluster_.turns();
   Reception reception_;
+  Scribe scribe_{cluster_};
   BuilderWatch builders_;
   ShardSeats seats_;
   NoteWatch notes_;
@@ -313,6 +360,7 @@ class Rig final : public Machine {
   Duration longest_wait_{};
   Duration total_wait_{};
   Duration last_refusal_{};
+  PortCount port_;
   uint64_t keep_bytes_ = 0;
   uint64_t jobs_ = 0;
   uint64_t refused_ = 0;

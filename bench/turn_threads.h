@@ -54,6 +54,7 @@ struct Turns {
   std::map<std::string, Cost> costs;  ///< By the threads' name.
   std::vector<TurnWorld*> worlds;
   std::map<Peer, TurnWorld*> adopted;
+  std::map<Peer, std::vector<Message>> given_back;  ///< With what has come since.
   boost::asio::thread_pool worker{1};
 };
 
@@ -91,8 +92,13 @@ class TurnWorld : public World {
   std::vector<std::pair<Peer, Message>> take_sent() { return std::exchange(sent_, {}); }
   void start(Machine& machine) { machine_ = &machine; }
   void deliver(Peer peer, Message message) {
-    posted_.emplace_back(
-        [this, peer, message = std::move(message)] { PLUCK_CHECK(machine_->on_message(peer, message)); });
+    posted_.emplace_back([this, peer, message = std::move(message)] {
+      if (const auto moving = turns_->given_back.find(peer); moving != turns_->given_back.end()) {
+        moving->second.push_back(message);
+      } else {
+        PLUCK_CHECK(machine_->on_message(peer, message));
+      }
+    });
   }
 
   void do_offloaded_work() {
@@ -145,7 +151,17 @@ class TurnWorld::Thread final : public Branch {
   bool adopt(Peer accepted) override {
     world_.turns_->adopted[accepted] = &world_;
     post([this, accepted] { world_.machine_->on_open(accepted); });
+    if (const auto moved = world_.turns_->given_back.extract(accepted)) {
+      for (const Message& message : moved.mapped()) {
+        world_.deliver(accepted, message);
+      }
+    }
     return true;
+  }
+  /// Another branch must adopt it at once.
+  void give_back(Peer adopted, Work then) override {
+    world_.turns_->given_back[adopted];
+    post_back(std::move(then));
   }
 
   void take_turn() {

@@ -89,7 +89,7 @@ A late trigger that is put off has no claim for up to 750 ms. If all trigger nod
 
 The simulator now charges each range in a Keep to its node, and fails a trial in which a node falls a second behind. No trial has yet been shown to fail by that: the scenario written for it passes without the rests too, and only the unit tests of `ClaimBook` notice their loss.
 
-Two more costs were found later by reading, by a model that wrote none of the code. Neither has been run.
+Two more costs were found later by reading, by a model that wrote none of the code. Both are fixed since: [1512](bugs/1512-a-put-off-claim-does-not-outlast-a-takeover.md) and [1550](bugs/1550-a-dead-host-makes-late-decisions-on-sound-modules-busy.md).
 
 - **One failed leader can be enough.** A window is put off with as little as 2 s of ring left, and 1.25 s after the longer delay. A leader that freezes just then, and takes 2 s to replace, costs that trigger samples. Its client has not heard `accepted`.
 - **A dead data host can fill the bound for all modules.** The late triggers that wait for it count for 2 to 4 s each. At three modules a trigger, 11,000 to 22,000 of them a second reach the bound. Late decisions on sound modules are then `busy` too, until the host is given up.

@@ -24,6 +24,5 @@ Two things follow. The command that raises the format travels in version 5, so t
 
 ## What is left
 
-- A host with no copy, started while no trigger node answers, cannot tell a new cluster from an old one. It offers 6 until its nodes restart. It stores nothing that 972fa891 cannot read, and never raises an existing log. Guessing 5 from a note or a storage folder was rejected: a restored cluster of format 6 would stay slow for good, with nobody to tell it.
-- After `apply`, other hosts learn the format when their supervisor next starts.
+- A host with no copy, started while no trigger node answers, cannot tell a new cluster from an old one. It offers 6 until the first leader's word, and then [restarts its nodes](restarting-within-a-run.md). It stores nothing that 972fa891 cannot read, and never raises an existing log. Guessing 5 from a note or a storage folder was rejected: a restored cluster of format 6 would stay slow for good, with nobody to tell it.
 - The tests of states that only the bugs of 2f0afab leave behind still build that release. Folders of those states would be quicker.

@@ -54,6 +54,8 @@ The lead did not move during any of those six loads. It was handed over once whi
 
 ## What to do next
 
+[A later table](where-the-time-goes-on-40-machines.md) shows what came of this.
+
 - Give a sick host less to do, and let each builder pull from only one relieved host.
 - Make the links' lag a stage of its own, so that a table tells the detector's delay from Pluck's, and let the model wait for its links too.
 - `store` and `commit` are each 19 ms against a round trip of 3.2.

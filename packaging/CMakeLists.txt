@@ -12,6 +12,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/pluck OPTIONAL)
 install(FILES pluck.toml DESTINATION /etc/pluck COMPONENT system EXCLUDE_FROM_ALL)
 install(DIRECTORY systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
 install(FILES 30-pluck.conf DESTINATION /usr/lib/sysctl.d COMPONENT system EXCLUDE_FROM_ALL)
+install(FILES tmpfiles/pluck.conf DESTINATION /usr/lib/tmpfiles.d COMPONENT system EXCLUDE_FROM_ALL)
 
 include(copyright.cmake)
 include(debian.cmake)

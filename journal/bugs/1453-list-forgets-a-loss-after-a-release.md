@@ -1,6 +1,6 @@
 # `list` forgets a loss once the run is released, or a dump's volume is away
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying to break the fix of [1382](1382-list-forgets-an-accepted-loss.md).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `list` learns which records are damaged by opening their packs, or from the manifests that are in place. Only the exports, or the absent volume, still have that.
 
-**Not tried.** The log knows which runs had a loss accepted, but not which records it cost. It also counts every run that 2f0afab freed as such a run, so a warning would often be false. A cure needs the damaged records in the log, which changes its format.
+**Fix.** An archiver's report, `archive` and `release` name the damaged records, and a log of format 6 keeps them. See [the design](../later-losses.md).
 
-**Test.** `test_list_tells_of_a_loss_that_a_release_has_accepted` is expected to fail. The case of the absent volume has no test.
+**Tests.** `test_list_and_retries_tell_of_a_loss_that_a_release_has_accepted`, which was expected to fail, and the end of `test_a_dump_that_has_lost_a_pack_is_never_called_complete_again`.

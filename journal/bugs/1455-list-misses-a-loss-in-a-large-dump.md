@@ -1,6 +1,6 @@
 # `list` misses lost samples in a dump of over 4 GiB
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying to break the fix of [950](950-list-calls-lost-records-complete.md).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** They find lost packs by reading each pack's index, and skip that above `quick_survey_bytes`.
 
-**Not tried.** Without the limit they would read about 250,000 indexes for each terabyte, and `list` would do so for every dump while any loss stands. A cure needs the monitor's audit to name dumps, as for [1381](1381-some-answers-miss-a-later-loss.md).
+**Fix.** The audit names the dumps that need a lost blob, and a dump that is named is surveyed whatever its size. Others keep the limit, since a terabyte has about 250,000 indexes. See [the design](../later-losses.md).
 
-**Test.** `DumpTest.AListTellsOfLostSamplesInADumpOfAnySize` is expected to fail.
+**Tests.** `DumpTest.AListTellsOfLostSamplesInADumpOfAnySize`, which was expected to fail and now gets the dump as a suspect, and `DumpTest.TheAuditNamesOnlyTheDumpsThatNeedALostBlob`. No test has a real dump of that size.

@@ -1,6 +1,6 @@
 # One porter bounds decisions with many hits
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, following a lead of the porters' author.
 
@@ -10,4 +10,7 @@ and so do all clients if `ulimit -n` is below 512. With 400 hits a decision, a p
 **To repeat it.** Lower the leader's limit on open files to 400, and have three clients offer 200 kHz with 400 hits each. The one porter is then the busiest thread.
 In single runs on five busy cores 972fa891 saved no more than that, so what this costs on a large and idle machine is not known.
 
-**A fix** would move a connection to another porter when the loads change, or give the first four clients a porter each. Neither was tried.
+**Fix.** When one porter is busy and another is not, or a further one may start, a connection moves there with what it has queued: see [the scribe and the porters](../the-scribe-and-the-porters.md#moving-a-client).
+One client still has one porter, and a limit of under 512 open files still allows only one. So the steps above, which use that limit, give what they gave. The gain with many hits was not measured.
+
+**Tests.** `BusyThreads.ClientsMoveBetweenPortersWithNoAnswerLostAndNoDecisionOvertaken`, and `Receptions.SessionsKeepTheirOrderBothWaysWhileTheyMoveBetweenRealThreads`.

@@ -19,4 +19,6 @@ At 0.6 MB/s and below, the first turn also costs the source its connection, once
 
 **Causes.** All of a builder's relieved hosts together get one window for each halt, and a host that halts holds it meanwhile, for 500 ms if it stays silent. And a connection is first in, first out, so a small trigger waits behind a whole window of bulk work from its source.
 
-**What might mend it.** Each builder pulls from one relieved host, as [the design](../the-wide-window.md) proposes. Bulk work gets only the part of the window that its source delivers in some tens of milliseconds. Neither is built.
+**Reduced.** Each builder now [stands in for one relieved host](../sick-hosts.md), so their halts no longer add up, and bulk work has a connection of its own. The table was not measured again.
+
+**What is left.** Hosts still take turns at a builder that pulls from several, as when their builders are dead. And bulk work can fill a source's window, which is what it delivers in 200 ms, so a small trigger can wait that long.

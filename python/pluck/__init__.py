@@ -1,4 +1,4 @@
-"""Pluck's client: run control, decisions, the busy state, records, waveforms and peeks. Start from
+"""Pluck's client: run control, decisions, the busy state, records, waveforms, peeks and hits. Start from
 Cluster or Archive.
 
 Times are integer nanoseconds, and detector time counts from the Unix epoch. Cluster.now() reads it.
@@ -8,6 +8,7 @@ from ._archive import Archive
 from ._cluster import Cluster
 from ._decisions import Activity, Decision, Hit, Outcome, Random, Sequential
 from ._errors import BadInput, Busy, PluckError
+from ._hits import Hits, Slice, Unsearched
 from ._peeks import Peek, PeekBatch, Region
 from ._records import Detector, Gap, Query, Record, Waveforms
 from ._state import BusyState, Run, RunState
@@ -25,6 +26,7 @@ __all__ = [
     "Detector",
     "Gap",
     "Hit",
+    "Hits",
     "Outcome",
     "Peek",
     "PeekBatch",
@@ -36,6 +38,8 @@ __all__ = [
     "Run",
     "RunState",
     "Sequential",
+    "Slice",
     "Submitter",
+    "Unsearched",
     "Waveforms",
 ]

@@ -9,6 +9,7 @@ from typing import Any, Literal
 from . import _native
 from ._decisions import Decision, Outcome, Random, Sequential
 from ._errors import Busy, check_seconds
+from ._hits import Hits, batches_of
 from ._peeks import Peek, PeekBatch, Region, peek_each
 from ._program import objects_from
 from ._reader import Reader
@@ -134,6 +135,24 @@ class Cluster(Reader):
         if self._own_peeker is None or self._own_peeker[0] != os.getpid():
             self._own_peeker = os.getpid(), _native.Peeker(self._target)
         return self._own_peeker[1]
+
+    def follow_hits(
+        self,
+        *,
+        links: Collection[int] | None = None,
+        modules: Collection[int] | None = None,
+        begin: Time | None = None,
+        end: Time | None = None,
+    ) -> Iterator[Hits]:
+        """Batches of the hits on these links and modules, or with neither, on all. Empty ones come too.
+
+        It starts now, or at `begin` as far as the finders still have that. It ends at `end`, or else never.
+        """
+        return batches_of(_native.HitStream(self._target, links, modules, begin, end))
+
+    def channels(self) -> list[dict[str, Any]]:
+        """As `pluck channels --json`: each channel's pedestal, noise, rate of hits and condition."""
+        return list(objects_from("channels", *self._options))
 
     def watch_busy(self) -> Iterator[BusyState]:
         """The busy state now, and then the latest whenever it has changed, for ever."""

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from ._decisions import Decision, Outcome
 from ._errors import PluckError
+from ._hits import Hits
 from ._peeks import Peek, Region
 from ._records import Detector, Query, Record, Time, Waveforms
 from ._state import BusyState, Run, RunState
@@ -83,3 +84,15 @@ class Peeker:
     def send(self, regions: list[Region], /) -> tuple[PeekBatch, int]: ...
     def wait(self, batch: PeekBatch, timeout: float | None, /) -> bool: ...
     def take(self, batch: PeekBatch, /) -> list[Peek | PluckError]: ...
+
+class HitStream:
+    def __init__(
+        self,
+        target: Target,
+        links: Iterable[int] | None,
+        modules: Iterable[int] | None,
+        begin: Time | None,
+        end: Time | None,
+        /,
+    ) -> None: ...
+    def next(self) -> tuple[Hits, bool]: ...

@@ -39,7 +39,7 @@ class Query:
     modules: Iterable[int] | None = None  # It has one of these.
     type: str | None = None
     key: str | None = None
-    incomplete: bool = False  # It was saved with gaps.
+    incomplete: bool = False  # It has gaps.
     dump: bool | None = None  # It is a dump, or it is none.
 
     def __post_init__(self) -> None:

@@ -94,6 +94,12 @@ Result<> DraftFiles::finish_writes() {
   return all;
 }
 
+void DraftFiles::rename_to(std::string_view name) {
+  for (Copy& copy : copies_) {
+    copy.target.replace_filename(name);
+  }
+}
+
 Result<> DraftFiles::publish(Existing existing) {
   PLUCK_TRY(finish_writes());
   for (Copy& copy : copies_) {

@@ -33,6 +33,8 @@ class DraftFiles {
   uint64_t size() const { return size_; }
   uint32_t adler32() const { return adler32_; }
 
+  /// For a file whose name follows from its contents.
+  void rename_to(std::string_view name);
   enum class Existing : uint8_t { stays, is_replaced };
   /// Gives the copies their name, for good. One that exists already is no error.
   Result<> publish(Existing existing);

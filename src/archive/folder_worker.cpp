@@ -74,7 +74,7 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
     return error_.emplace(failure("cannot read {}: {}", call.path, error.message).value());
   };
   const WorkerLine& line = process_->line();
-  PLUCK_TRY(line.send(encode(call, newest_version).view()).map_error(note_death));
+  PLUCK_TRY(line.send(encode(call, stored_version).view()).map_error(note_death));
   // Time in which this process was stopped does not count.
   for (Duration waited{}; !line.has_news(look_every); look_()) {
     waited += look_every;
@@ -84,7 +84,7 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
   }
   const Result<Bytes> bytes = line.receive().map_error(note_death);
   PLUCK_TRY(bytes);
-  FolderAnswer answer = decode<FolderAnswer>(bytes->view()).value();
+  FolderAnswer answer = decode<FolderAnswer>(bytes->view(), stored_version).value();
   if (answer.error) {
     return tl::unexpected(Error{answer.is_loss ? Error::Kind::lost : Error::Kind::failed, *answer.error});
   }
@@ -97,7 +97,7 @@ Result<FolderAnswer> FolderWorker::call(const FolderCall& call, std::span<std::b
 void FolderWorker::close(uint64_t file) {
   if (!error_) {
     std::ignore =
-        process_->line().send(encode(FolderCall{FolderCall::Kind::close, "", file}, newest_version).view());
+        process_->line().send(encode(FolderCall{FolderCall::Kind::close, "", file}, stored_version).view());
   }
 }
 
@@ -141,12 +141,12 @@ Result<> serve_reader() {
   }
   Server server;
   while (const Result<Bytes> message = line->receive()) {
-    const FolderCall call = decode<FolderCall>(message->view()).value();
+    const FolderCall call = decode<FolderCall>(message->view(), stored_version).value();
     std::optional<Bytes> bytes;
     const Result<FolderAnswer> answer = server.answer(call, bytes);
     if (call.kind != FolderCall::Kind::close) {
       PLUCK_TRY(line->send(
-          encode(answer ? *answer : FolderAnswer{answer.error().message, is_lost(answer)}, newest_version)
+          encode(answer ? *answer : FolderAnswer{answer.error().message, is_lost(answer)}, stored_version)
               .view()));
       PLUCK_TRY(bytes ? line->send(bytes->view()) : Result<>());
     }

@@ -47,7 +47,7 @@ struct VolumeFile {
   friend bool operator==(const VolumeFile&, const VolumeFile&) = default;
 };
 
-/// Such as "packs-00c0ffee00c0ffee-000001.blobs". Each attempt at writing is random, so no two share a name.
+/// Such as "packs-00c0ffee00c0ffee-000001.blobs". `attempt` is random, or a digest of the file.
 std::string blob_file_name(VolumeFileKind kind, uint64_t attempt, uint64_t number);
 /// Nothing for a name that no file of a volume has, such as a path.
 std::optional<VolumeFileKind> kind_of_file(std::string_view name);

@@ -35,6 +35,16 @@ Result<VolumeFile> end_blob_file(DraftFiles& drafts, std::string name, std::vect
   return file;
 }
 
+/// The entries have their blobs' places and checksums, so it stands for all of the file.
+uint64_t digest_of(std::span<const BlobEntry> entries) {
+  std::string all;
+  for (const BlobEntry& entry : entries) {
+    // Without its own CRC, which would cancel half of this one.
+    all += encode_blob_entry(entry).text().substr(0, blob_entry_bytes - sizeof(uint32_t));
+  }
+  return static_cast<uint64_t>(checksum(std::as_bytes(std::span(all))));
+}
+
 Result<std::unique_ptr<DraftFiles>> copy_as_index(const PlainFile& source,
                                                   std::span<const fs::path> folders) {
   Result<std::unique_ptr<DraftFiles>> drafts = DraftFiles::create(folders, index_file_name);
@@ -144,8 +154,9 @@ class Mender {
 
 }  // namespace
 
-VolumeWriter::VolumeWriter(std::span<const fs::path> folders, VolumeFileKind kind, uint64_t file_bytes)
-    : folders_(folders.begin(), folders.end()), kind_(kind), file_bytes_(file_bytes) {
+VolumeWriter::VolumeWriter(std::span<const fs::path> folders, VolumeFileKind kind, uint64_t file_bytes,
+                           Naming naming)
+    : folders_(folders.begin(), folders.end()), kind_(kind), file_bytes_(file_bytes), naming_(naming) {
   PLUCK_CHECK(kind != VolumeFileKind::index);
 }
 
@@ -168,7 +179,11 @@ Result<> VolumeWriter::add(const BlobRef& blob, PageNumber page, ByteView bytes)
 
 Result<> VolumeWriter::close_file() {
   const std::unique_ptr<DraftFiles> drafts = std::move(open_);
-  Result<VolumeFile> file = end_blob_file(*drafts, open_name(), std::exchange(entries_, {}));
+  const std::string name = naming_ == Naming::random
+                               ? open_name()
+                               : blob_file_name(kind_, digest_of(entries_), closed_.size() + 1);
+  drafts->rename_to(name);
+  Result<VolumeFile> file = end_blob_file(*drafts, name, std::exchange(entries_, {}));
   PLUCK_TRY(file);
   PLUCK_TRY(drafts->publish(DraftFiles::Existing::stays));
   closed_.push_back(std::move(*file));

@@ -17,8 +17,13 @@ inline constexpr uint64_t default_archive_file_bytes = 4'000'000'000;
 /// hosts, may fill one volume at once. The folders must exist when the first blob is added.
 class VolumeWriter {
  public:
+  enum class Naming : uint8_t {
+    random,  ///< For a folder that may have damaged files of earlier attempts.
+    /// A volume that is written again then has the same files, and two files of one name have the same bytes.
+    by_contents
+  };
   VolumeWriter(std::span<const std::filesystem::path> folders, VolumeFileKind kind,
-               uint64_t file_bytes = default_archive_file_bytes);
+               uint64_t file_bytes = default_archive_file_bytes, Naming naming = Naming::random);
 
   /// The bytes must have the blob's checksum, and no blob may come twice. After a failure the writer is good
   /// only for being destroyed. The files that it has closed stay.
@@ -33,6 +38,7 @@ class VolumeWriter {
   std::vector<std::filesystem::path> folders_;
   VolumeFileKind kind_;
   uint64_t file_bytes_;
+  Naming naming_;
   uint64_t attempt_ = random_id();
   std::unique_ptr<DraftFiles> open_;
   std::vector<BlobEntry> entries_;

@@ -3,12 +3,14 @@
 #include <thread>
 
 #include "archive/archive_folder.h"
+#include "archiver/lost_manifests.h"
 #include "archiver/shared_pages.h"
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "core/wording.h"
 #include "export/last_look.h"
 #include "log/archive_places.h"
+#include "log/damaged_volumes.h"
 #include "log/hole.h"
 #include "log/volumes.h"
 #include "logbook/logbook_calls.h"
@@ -64,8 +66,13 @@ class RunArchiver {
     if (!is_under_way() && (has_moved || accepts_again() || !log->pages.empty() ||
                             state_.archived.contains(run_.number) != report_.has_samples)) {
       PLUCK_TRY(check_can_note(has_moved, may_lack));
-      PLUCK_TRY(client_.command(ReleaseRun{
-          run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples, std::move(*log)}));
+      PLUCK_TRY(client_.command(ReleaseRun{.run = run_.number,
+                                           .verified_at = run_.position(),
+                                           .last_look = *last_look,
+                                           .archive = marked,
+                                           .has_samples = report_.has_samples,
+                                           .log = std::move(*log),
+                                           .damaged = damaged()}));
     } else {
       enter_command(config_, fmt::format("archive: the copies of run {} were checked, with {} mended",
                                          run_.number, counted(report_.mended, "file")));
@@ -235,6 +242,16 @@ class RunArchiver {
     });
   }
 
+  /// Only the log tells of what the folders do not have.
+  DamagedRecords damaged() const {
+    const bool has_seen_all = report_.has_samples && absent_.empty() && report_.absent_dumps.empty();
+    DamagedRecords records = has_seen_all ? DamagedRecords() : damaged_of(state_, run_.number);
+    const DamagedRecords seen = as_damaged(run_.number, report_.losses.damaged);
+    records.exact.add(seen.exact);
+    records.rough.add(seen.rough);
+    return records;
+  }
+
   bool has_losses() const { return lost_packs_ > 0 || !report_.losses.empty(); }
 
   Result<> check_losses_accepted() const {
@@ -365,18 +382,27 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
     return failure(
         "the storage folders have been emptied or restored, so it is no longer the one that was being read");
   }
-  // A freed log is read where the log has the folders. So they are noted before anything more is given up.
   Result<RunInfo> found = run;
+  const RemadeManifests remade = remake_lost_manifests(config, options, now->state, run.number);
+  if (remade.are_any) {
+    found = client.find_run(run.number).value_or(run);
+  }
+  // A freed log is read where the log has the folders. So they are noted before anything more is given up.
   if (options.accepts_again(now->state, run.number) && !is_noted_in(now->state, run.number, *marked)) {
     ArchiveOptions only_noting = options;
     only_noting.accept_losses = false;
-    PLUCK_TRY(RunArchiver(config, only_noting, client, now->state, run).archive(*marked, true));
+    PLUCK_TRY(RunArchiver(config, only_noting, client, now->state, *found).archive(*marked, true));
     now = client.head();
     PLUCK_TRY(now);
     found = client.find_run(run.number);
     PLUCK_TRY(found);
   }
-  return RunArchiver(config, options, client, now->state, *found).archive(*marked, options.accept_losses);
+  Result<ArchiveReport> report =
+      RunArchiver(config, options, client, now->state, *found).archive(*marked, options.accept_losses);
+  // A volume without a manifest would pass for one that was moved away.
+  PLUCK_TRY(report && !(report->absent.empty() && report->absent_dumps.empty()) ? remade.are_all
+                                                                                : Result<>());
+  return report;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "archiver/unlisted_dumps.h"
 #include "client/run_list.h"
 #include "log/archive_places.h"
+#include "log/damaged_volumes.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -89,9 +90,16 @@ class TaskDoer {
 
   Result<> work(const WriteShare& share) {
     PLUCK_TRY(connect());
+    const Result<> written = write(share, VolumeWriter::Naming::by_contents);
+    // A host that had the share before may have left damaged files of those names. Replacing them would let
+    // it do the same to sound ones, if it woke late.
+    return is_lost(written) ? write(share, VolumeWriter::Naming::random) : written;
+  }
+
+  Result<> write(const WriteShare& share, VolumeWriter::Naming naming) {
     VolumePair volume(options_.folders, share.attempt.name);
     volume.build_in(attempt_folders(options_.folders, share.attempt));
-    VolumeWriter writer(volume.folders(), VolumeFileKind::packs);
+    VolumeWriter writer(volume.folders(), VolumeFileKind::packs, default_archive_file_bytes, naming);
     const Result<std::vector<BlobRef>> lost =
         fetch_packs(*client_, share.packs, std::bind_front(&VolumeWriter::add, &writer),
                     [this](uint64_t done) { help_.steps = done; });
@@ -174,7 +182,10 @@ class TaskDoer {
     }
     std::vector<VerifiedDumps> named;
     for (const auto& [id, volume] : dumps.volumes()) {
-      named.push_back({id, volume.report().records, packs_to_spare(volume.lost_packs())});
+      named.push_back({.volume = id,
+                       .records = volume.report().records,
+                       .lost_packs = packs_to_spare(volume.lost_packs()),
+                       .damaged = as_damaged(run, volume.report().losses.damaged)});
       if (state.version < version_naming_dumps) {
         verified.lost_packs.add(named.back().lost_packs);
       }
@@ -222,7 +233,8 @@ class TaskDoer {
         .lost_pages = report.losses.pages,
         .lost_packs = packs_to_spare(archiver.lost_packs()),
         .log = {archiver.verified_pages()},
-        .dumps = is_of_dumps ? 0 : length_of(volume.dumps)};
+        .dumps = is_of_dumps ? 0 : length_of(volume.dumps),
+        .damaged = as_damaged(run.number, report.losses.damaged)};
   }
 
   const Config& config_;

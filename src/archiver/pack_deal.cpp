@@ -1,5 +1,8 @@
 #include "archiver/pack_deal.h"
 
+#include <map>
+#include <set>
+
 namespace pluck {
 namespace {
 
@@ -26,7 +29,7 @@ class Dealer {
   }
 
   std::vector<DealtShare> deal(const RangeSet<uint32_t>& fit, std::span<const BlobRef> packs) && {
-    choose_players(fit, packs);
+    choose_players(packs);
     for (BlobRef pack : packs) {
       const auto cost = [this](StorageId copy) { return std::pair(!beside(copy).plays, beside(copy).dealt); };
       if (cost(pack.second_copy) < cost(pack.first_copy)) {
@@ -35,6 +38,11 @@ class Dealer {
       Hand& holder = beside(pack.first_copy);
       give(holder.plays ? holder : *std::ranges::min(players_, {}, &Hand::dealt), pack);
     }
+    for (DealtShare& share : shares_) {
+      if (!fit.contains(share.archiver)) {
+        pass_on(share, fit);
+      }
+    }
     return std::move(shares_);
   }
 
@@ -42,7 +50,7 @@ class Dealer {
   /// A pack may name a node that has left the configuration.
   Hand& beside(StorageId node) { return node.value < beside_.size() ? *beside_[node.value] : nobody_; }
 
-  void choose_players(const RangeSet<uint32_t>& fit, std::span<const BlobRef> packs) {
+  void choose_players(std::span<const BlobRef> packs) {
     uint64_t bytes = 0;
     for (const BlobRef& pack : packs) {
       bytes += pack.size;
@@ -50,15 +58,36 @@ class Dealer {
       beside(pack.second_copy).stored += pack.size;
     }
     for (Hand& hand : hands_) {
-      if (fit.contains(hand.archiver)) {
-        players_.push_back(&hand);
-      }
+      players_.push_back(&hand);
     }
     PLUCK_CHECK(!players_.empty());
     std::ranges::stable_sort(players_, std::greater(), &Hand::stored);
     players_.resize(std::clamp<size_t>(bytes / bytes_for_a_host, 1, players_.size()));
     for (Hand* hand : players_) {
       hand->plays = true;
+    }
+  }
+
+  /// To the host for which its work so far, and the bytes that it would have to fetch, are least.
+  void pass_on(DealtShare& share, const RangeSet<uint32_t>& fit) {
+    uint64_t bytes = 0;
+    std::map<const Hand*, uint64_t> stored;
+    for (const BlobRef& pack : share.packs) {
+      bytes += pack.size;
+      for (const Hand* holder : std::set{&beside(pack.first_copy), &beside(pack.second_copy)}) {
+        stored[holder] += pack.size;
+      }
+    }
+    Hand& next = *std::ranges::min_element(hands_, {}, [&](const Hand& hand) {
+      return std::pair(!fit.contains(hand.archiver), hand.dealt + bytes - stored[&hand]);
+    });
+    PLUCK_CHECK(fit.contains(next.archiver));
+    next.dealt += bytes;
+    share.archiver = next.archiver;
+    for (BlobRef& pack : share.packs) {
+      if (&beside(pack.second_copy) == &next) {
+        std::swap(pack.first_copy, pack.second_copy);
+      }
     }
   }
 

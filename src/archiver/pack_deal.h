@@ -20,7 +20,8 @@ struct DealtShare {
   std::vector<BlobRef> packs;  ///< In the order given. A copy on that host is named first.
 };
 
-/// Puts each pack in one share of an archiver that is `fit`, if possible one whose host has a copy.
+/// Puts each pack in one share of an archiver that is `fit`, if possible one whose host has a copy. Which
+/// packs share a file does not depend on who is fit, so a volume that is written again has the same files.
 std::vector<DealtShare> deal_packs(const Config& config, const RangeSet<uint32_t>& fit,
                                    std::span<const BlobRef> packs);
 

@@ -42,7 +42,8 @@ class VolumeFiller final : public BlobTaker {
         held_(held),
         options_(options),
         deal_(std::move(deal)),
-        pages_(volume.folders(), VolumeFileKind::pages, options.file_bytes),
+        pages_(volume.folders(), VolumeFileKind::pages, options.file_bytes,
+               deal_ ? VolumeWriter::Naming::by_contents : VolumeWriter::Naming::random),
         packs_(volume.folders(), VolumeFileKind::packs, options.file_bytes) {}
 
   bool has(const BlobId& id) const override { return held_[0].contains(id) && held_[1].contains(id); }
@@ -365,7 +366,8 @@ Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& shar
     return failure("the hosts account for {} of its {} packs", packs, share.packs.size());
   }
   std::ranges::for_each(written->mended, options_.on_note);
-  std::ranges::copy(written->files, std::back_inserter(files));
+  const auto first = files.insert(files.end(), written->files.begin(), written->files.end());
+  std::ranges::sort(first, files.end(), {}, &VolumeFile::name);  // The hosts answer in any order.
   volume.rely_on(written->files);
   std::ranges::copy(written->lost, std::back_inserter(lost_packs_));
   return {};
@@ -402,15 +404,11 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
       return failure("it was freed while it was being read; repeat this");
     }
   }
-  report_.records = manifest.records = length_of(walked.saved);
-  manifest.incomplete = walked.incomplete;
-  manifest.windows = walked.windows;
+  count_records(manifest, plan_.triggers, walked);
+  report_.records = manifest.records;
   plan_.manifest.dumps.add(walked.dumps);
   saved_dumps_.add(walked.saved_dumps);
   manifest.dumps = plan_.manifest.dumps;
-  manifest.triggers = {plan_.triggers.begin,
-                       std::max({plan_.triggers.begin, manifest.triggers.end,
-                                 walked.accepted.empty() ? 0 : walked.accepted.ranges.back().end})};
   manifest.losses.pages = walked.lost_pages;
   if (!is_of_dumps()) {  // Readers of the log do not look there.
     verified_pages_.add(
@@ -422,9 +420,7 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
       manifest.losses.add(tail);
     });
   }
-  if (manifest.run.is_cut_short) {
-    manifest.losses.records.add({manifest.triggers.end, max_trigger_number + 1});
-  }
+  list_lost_end(manifest);
   return {};
 }
 

@@ -54,12 +54,17 @@ std::vector<std::string> names_if_any(const fs::path& folder) {
   return names_in(folder).value_or(std::vector<std::string>());
 }
 
-/// Whether the folder has files of blobs, and the manifest lists none of them. Their names are random.
+/// Whether the folder has files of blobs, or of pages, and the manifest lists none of them. A namesake of
+/// another history may have some of the same files of packs.
 bool has_only_other_blobs(std::span<const std::string> names, const VolumeManifest& manifest) {
-  auto blobs = names | std::views::filter(has_blobs);
-  return !blobs.empty() && std::ranges::none_of(blobs, [&](const std::string& name) {
-    return std::ranges::count(manifest.files, name, &VolumeFile::name) > 0;
-  });
+  const auto has_only_other = [&](auto is_of_kind) {
+    auto files = names | std::views::filter(is_of_kind);
+    return !files.empty() && std::ranges::none_of(files, [&](const std::string& name) {
+      return std::ranges::count(manifest.files, name, &VolumeFile::name) > 0;
+    });
+  };
+  return has_only_other(has_blobs) ||
+         has_only_other([](const std::string& name) { return kind_of_file(name) == VolumeFileKind::pages; });
 }
 
 void discard(const fs::path& file) {

@@ -1,5 +1,6 @@
 #include "archiver/volume_walk.h"
 
+#include "archive/volume_manifest.h"
 #include "archiver/blob_fetch.h"
 #include "log/volumes.h"
 #include "records/dump_blobs.h"
@@ -195,6 +196,21 @@ Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const Volum
   Result<bool> finished = false;
   client.work_until([&] { return (finished = walk->advance()).value_or(true); });
   return finished.map([&](bool /*is_finished*/) { return std::move(*walk).walked(); });
+}
+
+void count_records(VolumeManifest& manifest, Range<uint64_t> triggers, const WalkedVolume& walked) {
+  manifest.records = length_of(walked.saved);
+  manifest.incomplete = walked.incomplete;
+  manifest.windows = walked.windows;
+  manifest.triggers = {triggers.begin,
+                       std::max({triggers.begin, manifest.triggers.end,
+                                 walked.accepted.empty() ? 0 : walked.accepted.ranges.back().end})};
+}
+
+void list_lost_end(VolumeManifest& manifest) {
+  if (manifest.run.is_cut_short) {
+    manifest.losses.records.add({manifest.triggers.end, max_trigger_number + 1});
+  }
 }
 
 Result<std::map<PageNumber, Page>> find_archived_pages(Client& client, const RunInfo& run,

@@ -69,6 +69,12 @@ class VolumeWalk {
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker);
 
+struct VolumeManifest;
+/// Gives the manifest the counts of these pages. Its triggers begin with `triggers`, and may only grow.
+void count_records(VolumeManifest& manifest, Range<uint64_t> triggers, const WalkedVolume& walked);
+/// After that, if a salvage has ended the run in this volume. No index lists those triggers.
+void list_lost_end(VolumeManifest& manifest);
+
 /// For VolumeExtent::archived_pages.
 Result<std::map<PageNumber, Page>> find_archived_pages(Client& client, const RunInfo& run,
                                                        const VolumeExtent& extent);

@@ -3,6 +3,7 @@
 #include "blob/blob_reader.h"
 #include "blob/blob_writer.h"
 #include "blob/holder_watch.h"
+#include "blob/leaders_blob_store.h"
 #include "blob/page_inquiries.h"
 #include "blob/storage_view.h"
 
@@ -13,10 +14,10 @@ namespace {
 class RemoteBlobStore final : public BlobStore {
  public:
   RemoteBlobStore(World& world, const Config& config, ReadSettings reading,
-                  std::optional<PartnerOrder> partners)
+                  std::optional<PartnerOrder> partners, std::vector<StorageId> beside_leader = {})
       : world_(world),
         view_(world, config, std::move(partners), reading.dials_on_demand),
-        writer_(world, view_),
+        writer_(world, view_, std::move(beside_leader)),
         holders_(world, view_, [this](StorageId node) { writer_.on_doubt(node); }),
         reader_(world, view_, reading),
         inquiries_(world, view_) {}
@@ -29,7 +30,7 @@ class RemoteBlobStore final : public BlobStore {
 
   void put_pack(const BlobLabel& label, std::vector<Bytes> parts, bool is_bulk,
                 std::function<void(std::optional<BlobRef>)> done) override {
-    const BlobRef ref = name(parts);
+    const BlobRef ref = name(parts, checksum(parts));
     writer_.put(ref, label, std::move(parts), {.is_bulk = is_bulk}, std::move(done));
   }
 
@@ -37,10 +38,10 @@ class RemoteBlobStore final : public BlobStore {
     writer_.spare(slow, unheard);
   }
 
-  void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
-                std::function<void(bool)> on_third) override {
+  void put_page(const BlobLabel& label, std::vector<Bytes> parts, Checksum sum,
+                std::function<void(BlobRef)> done, std::function<void(bool)> on_third) override {
     view_.note_page(label);
-    const BlobRef ref = name(parts);
+    const BlobRef ref = name(parts, sum);
     writer_.put(ref, label, std::move(parts), {}, if_stored(std::move(done)), std::move(on_third));
   }
 
@@ -173,9 +174,9 @@ class RemoteBlobStore final : public BlobStore {
   }
 
  private:
-  BlobRef name(const std::vector<Bytes>& parts) {
+  BlobRef name(const std::vector<Bytes>& parts, Checksum sum) {
     view_.watch_closely();
-    return {writer_.next_id(), total_size(parts), checksum(parts)};
+    return {writer_.next_id(), total_size(parts), sum};
   }
 
   static BlobWriter::Done if_stored(std::function<void(BlobRef)> done) {
@@ -218,6 +219,16 @@ std::unique_ptr<BlobStore> BlobStore::create(World& world, const Config& config,
 std::unique_ptr<BlobStore> BlobStore::create_for_builder(World& world, const Config& config,
                                                          const Node& self) {
   return std::make_unique<RemoteBlobStore>(world, config, ReadSettings{}, partner_order(config, self));
+}
+
+std::unique_ptr<BlobStore> make_leaders_blob_store(World& world, const Config& config, const Node& self) {
+  std::vector<StorageId> beside;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (node.host == self.host) {
+      beside.emplace_back(node.index);
+    }
+  }
+  return std::make_unique<RemoteBlobStore>(world, config, ReadSettings{}, std::nullopt, std::move(beside));
 }
 
 }  // namespace pluck

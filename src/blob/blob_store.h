@@ -67,10 +67,10 @@ class BlobStore : public Machine, public BlobSource {
   /// From now on these nodes are the last choice for copies, since their hosts are slow or the leader does
   /// not hear them.
   virtual void spare(const std::vector<StorageId>& /*slow*/, const std::vector<StorageId>& /*unheard*/) {}
-  /// The same as put() for a page. After `done`, `on_third` hears whether a third node has synced it. It
-  /// hears nothing while that node is silent.
-  virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
-                        std::function<void(bool)> on_third) = 0;
+  /// The same as put() for a page, whose parts have the checksum `sum`. After `done`, `on_third` hears
+  /// whether a third node has synced it. It hears nothing while that node is silent.
+  virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, Checksum sum,
+                        std::function<void(BlobRef)> done, std::function<void(bool)> on_third) = 0;
   /// Offers a stored page to the other nodes of its two hosts, to which no third copy goes.
   virtual void share_page(const BlobRef& /*ref*/, const BlobLabel& /*label*/,
                           std::span<const Bytes> /*parts*/) {}

@@ -39,10 +39,10 @@ constexpr uint64_t emptier_node_weight = 4;
 
 }  // namespace
 
-BlobWriter::BlobWriter(World& world, StorageView& view)
+BlobWriter::BlobWriter(World& world, StorageView& view, std::vector<StorageId> beside_leader)
     : world_(world),
       view_(view),
-      third_copier_(world, view),
+      third_copier_(world, view, std::move(beside_leader)),
       writer_(world.random()),
       targets_(view.size()),
       delays_(urgencies, TypicalDelay(least_patience)),
@@ -174,12 +174,14 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const bool is_late =
         is_page && (targets_[node.value].windows[pages].late > 0 ||
                     (!view_.is_control(node) && control_delays_.of_others(world_.now()) > late_after(pages)));
+    const bool spares_port = view_.is_local(node) || (is_page && third_copier_.should_hold(node));
     const bool fuller = !is_page && view_.is_much_fuller(node);
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
-    const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /
-                          (!is_page && view_.is_much_emptier(node) ? emptier_node_weight : 1);
+    const bool emptier = !is_page && view_.is_much_emptier(node);
+    const uint64_t owed = (owed_by(node, urgency) + put.ref.size) / (emptier ? emptier_node_weight : 1);
+    const bool sluggish = !emptier && !view_.is_local(node) && view_.is_sluggish(node);
     return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared,
-                      shares_rack(node), fuller, duty != LogDuty::control, slow, duty, !view_.is_local(node),
+                      shares_rack(node), fuller, duty != LogDuty::control, slow, duty, sluggish, !spares_port,
                       owed, world_.random());
   };
   const bool spares_control = !may_use_control_nodes(put);

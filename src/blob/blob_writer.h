@@ -48,7 +48,8 @@ class BlobWriter {
     std::span<const StorageId> holders;  ///< These have just shown good copies.
   };
 
-  BlobWriter(World& world, StorageView& view);
+  /// `beside_leader` is as in ThirdCopier.
+  BlobWriter(World& world, StorageView& view, std::vector<StorageId> beside_leader);
 
   BlobId next_id() { return {writer_, next_serial_++}; }
   void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, Options options, Done done,

@@ -470,7 +470,9 @@ void StorageView::on_state(StorageId node, StorageState state) {
   history_.hear(state);
   review_domains();
   link.state = std::move(state);
-  link.asked = false;
+  if (std::exchange(link.asked, false)) {
+    answer_times_.note(node, world_.now() - link.first_asked);
+  }
   link.missed_when_alive = link.missed_when_asked;
   link.silent_since.reset();
   if (!link.first_new_page) {
@@ -493,6 +495,7 @@ void StorageView::ask(StorageId node) {
   Link& link = links_[node.value];
   if (!std::exchange(link.asked, true)) {
     link.missed_when_asked = missed();
+    link.first_asked = world_.now();
   }
   link.asked_at = listened();
   expect_answer(node);
@@ -532,6 +535,8 @@ Instant StorageView::step() {
     ++rounds_;
     assured_.reset();
     review_room();
+    answer_times_.compare(
+        in_use_ | std::views::filter([this](StorageId node) { return is_open(node) && !is_local(node); }));
     if (partners_) {
       review_partners();
     }

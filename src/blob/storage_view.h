@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "blob/answer_times.h"
 #include "blob/assured_room.h"
 #include "blob/known_history.h"
 #include "blob/storage_layout.h"
@@ -60,6 +61,7 @@ class StorageView {
   bool is_overlooked(StorageId node, Duration missed) const {
     return missed >= longest_missed && missed - links_[node.value].missed_when_alive >= longest_missed;
   }
+  bool is_sluggish(StorageId node) const { return answer_times_.is_sluggish(node); }
   bool is_retired(StorageId node) const { return orders().is_retired(node); }
   bool is_drained(StorageId node) const { return orders().is_drained(node); }
   /// Whether its folder is of another history than the one that this client follows.
@@ -145,6 +147,7 @@ class StorageView {
     bool asked = false;       ///< A heartbeat is unanswered.
     Duration asked_at{};      ///< By listened(), as is the next.
     std::optional<Duration> silent_since;
+    Instant first_asked;           ///< Since its last answer.
     Duration missed_when_asked{};  ///< By missed(), as is the next.
     Duration missed_when_alive{};  ///< When the last heartbeat that it has answered was sent.
     size_t queued_bytes = 0;
@@ -204,6 +207,7 @@ class StorageView {
   bool has_several_hosts_ = false;
   uint64_t median_room_ = 0;
   std::vector<Link> links_;
+  AnswerTimes answer_times_{nodes_.size()};
   uint64_t bytes_to_keep_ = 0;
   uint64_t promised_bytes_ = 0;
   std::vector<RoomToKeep> to_keep_;  ///< By node.

@@ -1,6 +1,8 @@
 #include "blob/third_copier.h"
 
 #include "blob/third_node.h"
+#include "core/limit.h"
+#include "format/page_relay_messages.h"
 
 namespace pluck {
 namespace {
@@ -11,7 +13,10 @@ constexpr uint64_t window_bytes = 16U << 20;
 constexpr uint64_t overhead_bytes = 16U << 10;
 constexpr Duration longest_silence = 1s;
 /// Half a millisecond at 1 Gbit/s.
-constexpr uint64_t most_early_bytes = 64U << 10;
+constexpr Limit most_early_bytes{"bytes of a page whose third copy leaves at once", 64U << 10};
+/// A detour takes a round trip more, which is not worth it for a short burst.
+constexpr size_t least_large_in_a_row = 8;
+constexpr Duration rest_after_failed_detour = 10s;
 
 void tell(const ThirdCopier::Done& done, bool stored) {
   if (done) {
@@ -31,14 +36,26 @@ bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) co
 }
 
 std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
-  return find_third(view_.duties(), view_.racks(), {first, second}, world_.random(),
-                    [&](StorageId node) { return can_take(node, first, second); });
+  const std::array holders{first, second};
+  const auto find = [&](auto is_wanted) {
+    return find_third(view_.duties(), view_.racks(), holders, world_.random(),
+                      [&](StorageId node) { return is_wanted(node) && can_take(node, first, second); });
+  };
+  const std::optional<StorageId> third = find([](StorageId) { return true; });
+  if (!third || !view_.is_sluggish(*third)) {
+    return third;
+  }
+  const auto place_of = [&](StorageId node) {
+    return std::pair(view_.duties()[node.value], view_.racks().is_new(node, holders));
+  };
+  return find([&](StorageId node) { return !view_.is_sluggish(node) && place_of(node) == place_of(*third); })
+      .value_or(*third);
 }
 
 std::shared_ptr<ThirdCopier::Early> ThirdCopier::send_early(StorageId node, uint64_t request,
                                                             const BlobRef& ref, const BlobLabel& label,
                                                             std::span<const Bytes> parts) {
-  if (ref.size > most_early_bytes) {
+  if (ref.size > most_early_bytes()) {
     return nullptr;
   }
   auto early = std::make_shared<Early>(Early{node});
@@ -52,6 +69,7 @@ std::shared_ptr<ThirdCopier::Early> ThirdCopier::send_early(StorageId node, uint
 void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& label,
                        const std::vector<Bytes>& parts, std::optional<StorageId> planned, Early* early,
                        Done done) {
+  large_in_a_row_ = ref.size > most_early_bytes() ? large_in_a_row_ + 1 : 0;
   if (early != nullptr && early->stored != false && can_take(early->node, ref.first_copy, ref.second_copy)) {
     if (early->stored) {
       tell(done, true);
@@ -67,7 +85,26 @@ void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& la
     tell(done, false);
     return;
   }
-  send_to(*node, request, ref, label, parts, std::move(done));
+  if (const std::optional<StorageId> holder = holder_for(*node, ref)) {
+    const PutBlob put = begin_flight(*node, request, ref, label, std::move(done));
+    flights_.at(request).in_reserve = {put, parts};
+    world_.send(view_.peer(*node), PutPageFrom{put, *holder});
+  } else {
+    send_to(*node, request, ref, label, parts, std::move(done));
+  }
+}
+
+bool ThirdCopier::wants_detours() const {
+  return large_in_a_row_ >= least_large_in_a_row && world_.now() >= direct_until_;
+}
+
+std::optional<StorageId> ThirdCopier::holder_for(StorageId node, const BlobRef& ref) const {
+  const auto can_relay = [this](StorageId each) {
+    return !is_beside_leader(each) && world_.is_open(view_.peer(each)) &&
+           world_.version_of(view_.peer(each)) >= PutPageFrom::added_in;
+  };
+  const StorageId holder = can_relay(ref.second_copy) ? ref.second_copy : ref.first_copy;
+  return wants_detours() && can_relay(node) && can_relay(holder) ? std::optional(holder) : std::nullopt;
 }
 
 std::vector<StorageId> ThirdCopier::neighbours_of(const BlobRef& ref) const {
@@ -81,24 +118,33 @@ std::vector<StorageId> ThirdCopier::neighbours_of(const BlobRef& ref) const {
 
 void ThirdCopier::send_to(StorageId node, uint64_t request, const BlobRef& ref, const BlobLabel& label,
                           std::span<const Bytes> parts, Done done) {
-  const Peer peer = view_.peer(node);
+  world_.send(view_.peer(node), begin_flight(node, request, ref, label, std::move(done)), parts);
+}
+
+PutBlob ThirdCopier::begin_flight(StorageId node, uint64_t request, const BlobRef& ref,
+                                  const BlobLabel& label, Done done) {
   flights_.emplace(request, Flight{node, ref.size + overhead_bytes, std::move(done)});
   bytes_in_flight_[node.value] += ref.size + overhead_bytes;
-  world_.send(peer,
-              PutBlob{.request = request,
-                      .id = ref.id,
-                      .checksum = ref.checksum,
-                      .label = label,
-                      .partner = ref.first_copy,
-                      .packets_lost = world_.counters(peer).value_or(TcpCounters{}).packets_lost,
-                      .second_partner = ref.second_copy},
-              parts);
+  return {.request = request,
+          .id = ref.id,
+          .checksum = ref.checksum,
+          .label = label,
+          .partner = ref.first_copy,
+          .packets_lost = world_.counters(view_.peer(node)).value_or(TcpCounters{}).packets_lost,
+          .second_partner = ref.second_copy};
 }
 
 void ThirdCopier::on_done(StorageId node, const PutDone& done) {
-  if (const auto flight = flights_.find(done.request);
-      flight != flights_.end() && flight->second.node == node) {
-    land(done.request, done.stored == StorageOutcome::yes);
+  const auto flight = flights_.find(done.request);
+  if (flight == flights_.end() || flight->second.node != node) {
+    return;
+  }
+  const bool stored = done.stored == StorageOutcome::yes;
+  if (const auto page = std::exchange(flight->second.in_reserve, {}); page && !stored) {
+    direct_until_ = world_.now() + rest_after_failed_detour;
+    world_.send(view_.peer(node), page->first, page->second);
+  } else {
+    land(done.request, stored);
   }
 }
 

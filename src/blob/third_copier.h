@@ -11,7 +11,8 @@ namespace pluck {
 
 /// Sends each page to a third node. No commit waits for that, but the news of one does (T13). So a small page
 /// goes there together with its first two copies. A large one would hold those up at the port, and follows
-/// them.
+/// them. While large pages follow each other, the third node gets their bytes from a holder on another host,
+/// which halves what the log takes of this host's port. If that fails they go from here, for a while.
 ///
 /// It tries once. The holders of a page watch each other, so repair makes any copy that this does not.
 class ThirdCopier {
@@ -26,8 +27,12 @@ class ThirdCopier {
     Done done;
   };
 
-  ThirdCopier(World& world, const StorageView& view)
-      : world_(world), view_(view), bytes_in_flight_(view.size()) {}
+  /// `beside_leader` are the nodes on this host.
+  ThirdCopier(World& world, const StorageView& view, std::vector<StorageId> beside_leader)
+      : world_(world), view_(view), beside_leader_(std::move(beside_leader)), bytes_in_flight_(view.size()) {}
+
+  /// Whether the next page passes this host's port less often if the node is one of its first two.
+  bool should_hold(StorageId node) const { return wants_detours() && is_beside_leader(node); }
 
   /// A node that could take the third copy of a page that goes to these two.
   std::optional<StorageId> choose(StorageId first, StorageId second);
@@ -55,16 +60,27 @@ class ThirdCopier {
     StorageId node;
     uint64_t bytes = 0;
     Done done;
+    /// While the node is to get the page from a holder.
+    std::optional<std::pair<PutBlob, std::vector<Bytes>>> in_reserve;
   };
 
+  bool wants_detours() const;
+  bool is_beside_leader(StorageId node) const { return std::ranges::count(beside_leader_, node) > 0; }
+  /// The node from which this one should get the page.
+  std::optional<StorageId> holder_for(StorageId node, const BlobRef& ref) const;
+  PutBlob begin_flight(StorageId node, uint64_t request, const BlobRef& ref, const BlobLabel& label,
+                       Done done);
   bool is_ready(StorageId node) const;
   bool can_take(StorageId node, StorageId first, StorageId second) const;
   void land(uint64_t request, bool stored);
 
   World& world_;
   const StorageView& view_;
+  std::vector<StorageId> beside_leader_;
   std::map<uint64_t, Flight> flights_;     ///< By request.
   std::vector<uint64_t> bytes_in_flight_;  ///< By node.
+  size_t large_in_a_row_ = 0;
+  Instant direct_until_;
 };
 
 }  // namespace pluck

@@ -70,27 +70,47 @@ void Batches::start(Peer leader, Job job) {
 void Batches::hand_out(uint64_t request) {
   OpenPart& part = open_.at(request);
   part.bytes = bytes_of(part.job, detector_);
-  if (part.first_builder == self_ || dialler_.use(part.first_builder) != Dialler::State::open) {
+  part.helper = choose_helper(request);
+  if (part.helper == self_ || dialler_.use(part.helper) != Dialler::State::open) {
     make_here(request);
     return;
   }
-  // If the host's readout node is behind as well, its builder and it share the compressing.
-  uint64_t& pulled = helpers_[part.first_builder].pulled;
-  if (part.job.relieved.contains(part.first_builder) && can_take_over(part) && !is_open_and_late(pulled)) {
-    pulled = open_.contains(pulled) ? pulled : request;
-    make_here(request);
-    return;
-  }
+  parts_taken_over_ += part.helper != part.first_builder ? 1 : 0;
   MakePart message{request, std::move(part.job)};
-  world_.send(dialler_.peer(part.first_builder), message);
+  world_.send(dialler_.peer(part.helper), message);
   part.job = std::move(message.job);
   part.helper_owes = true;
   timer_.start(world_.now());
 }
 
-bool Batches::is_open_and_late(uint64_t request) const {
+uint32_t Batches::choose_helper(uint64_t request) {
+  const OpenPart& part = open_.at(request);
+  // If the host's readout node is behind as well, its builder and it share the compressing.
+  uint64_t& pulled = helpers_[part.first_builder].pulled;
+  if (part.first_builder == self_ || !part.job.relieved.contains(part.first_builder) ||
+      !can_take_over(part) || is_far_behind(pulled)) {
+    return part.first_builder;
+  }
+  pulled = open_.contains(pulled) ? pulled : request;
+  return sites_.stand_in_for(part.first_builder, part.job.relieved, part.job.number.value);
+}
+
+/// A stand-in that has made its own part is only waiting for a slow host, which must not send its bytes
+/// twice.
+bool Batches::may_be_helpers_fault(const OpenPart& part) const {
+  return part.helper == part.first_builder ||
+         std::ranges::none_of(batches_.at(part.batch).parts, [&](const Part& made) {
+           return made.builder == part.helper && !made.was_late;
+         });
+}
+
+bool Batches::is_far_behind(uint64_t request) const {
   const auto part = open_.find(request);
-  return part != open_.end() && batches_.at(part->second.batch).is_late(part->second, world_.now());
+  if (part == open_.end()) {
+    return false;
+  }
+  const Batch& batch = batches_.at(part->second.batch);
+  return world_.now() - batch.started >= longest_quiet && batch.is_late(part->second, world_.now());
 }
 
 /// Taking it over could give up samples that the helper would deliver, if only this builder has lost them.
@@ -138,7 +158,7 @@ bool Batches::receive(uint32_t helper, PartDone done) {
     return true;
   }
   OpenPart& part = found->second;
-  if (part.first_builder != helper || done.outcome.part.links != part.job.only) {
+  if (part.helper != helper || done.outcome.part.links != part.job.only) {
     return false;
   }
   part.helper_owes = false;
@@ -156,7 +176,7 @@ void Batches::on_close(Peer peer) {
 
 void Batches::take_back_from(uint32_t helper) {
   for (const uint64_t request : requests()) {
-    if (OpenPart& part = open_.at(request); part.helper_owes && part.first_builder == helper) {
+    if (OpenPart& part = open_.at(request); part.helper_owes && part.helper == helper) {
       part.helper_owes = false;
       settle(request, not_made(part.job.only, helper));
     }
@@ -197,6 +217,7 @@ void Batches::finish(uint64_t request, Part part) {
     part.fetch_time = now - batch.started - part.store_time;
   }
   part.unanswered.add(open.unanswered & part.deferred);
+  part.whole_time = now - batch.started;
   part.was_late = batch.is_late(open, now);
   batch.parts.push_back(std::move(part));
   batch.most_finished_bytes = std::max(batch.most_finished_bytes, open.bytes);
@@ -250,11 +271,12 @@ void Batches::check(uint64_t request, Instant now) {
   if (!part.helper_owes || now - batch.started < longest_quiet) {
     return;
   }
-  check_helper(part.first_builder, now);
+  check_helper(part.helper, now);
   if (part.was_tried_here) {
     return;
   }
-  if (batch.is_late(part, now) && !open_.contains(hedged_) && can_take_over(part)) {
+  if (batch.is_late(part, now) && !open_.contains(hedged_) && can_take_over(part) &&
+      may_be_helpers_fault(part)) {
     hedged_ = request;
     make_here(request);
   } else if (now - batch.started >= longest_wait && maker_.is_able()) {

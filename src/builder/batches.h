@@ -17,10 +17,10 @@ namespace pluck {
 /// The batches that this builder has from leaders. Each is cut into a part for each site, and each part is
 /// handed to a builder there, its helper, or made here. The leader hears once of them all.
 ///
-/// A part is made here instead if its helper is not connected, or the leader has relieved it. It is made here
-/// as well if the helper fails at it or is late, and the first good result counts. Only one late part at a
-/// time is made twice, so an overload does not feed itself. A part that still holds up the others is reported
-/// as deferred.
+/// If the leader has relieved that builder, a stand-in pulls the samples and makes the part. A part is made
+/// here instead if its helper is not connected. It is made here as well if the helper fails at it or is late,
+/// and the first good result counts. Only one late part at a time is made twice, so an overload does not feed
+/// itself. A part that still holds up the others is reported as deferred.
 class Batches {
  public:
   Batches(World& world, const Config& config, const Node& self, const Sites& sites, PartMaker& maker,
@@ -37,7 +37,7 @@ class Batches {
 
   bool reaches_neighbours() const { return dialler_.reaches_neighbours(); }
   uint64_t finished() const { return finished_; }
-  /// How many parts were made here although their site has a builder of its own.
+  /// How many of its batches' parts were made away from their sites, although those have builders.
   uint64_t parts_taken_over() const { return parts_taken_over_; }
 
  private:
@@ -46,6 +46,7 @@ class Batches {
     BatchName batch;
     Job job;  ///< Its `only` has the part's links. It has no ranges once it has been tried here.
     uint32_t first_builder = 0;
+    uint32_t helper = 0;  ///< That builder, or its stand-in.
     bool helper_owes = false;
     bool was_tried_here = false;
     bool is_being_made_here = false;
@@ -65,13 +66,15 @@ class Batches {
     bool is_late(const OpenPart& part, Instant now) const;
   };
   struct Helper {
-    uint64_t pulled = 0;  ///< While it is relieved: one of its parts that is being made here.
+    uint64_t pulled = 0;  ///< While it is relieved: one of its parts that a stand-in is making.
     Instant heard_at;
     Silence silence;  ///< Since it was asked whether it lives.
   };
 
   void hand_out(uint64_t request);
-  bool is_open_and_late(uint64_t request) const;
+  uint32_t choose_helper(uint64_t request);
+  bool may_be_helpers_fault(const OpenPart& part) const;
+  bool is_far_behind(uint64_t request) const;
   bool can_take_over(const OpenPart& part) const;
   void make_here(uint64_t request);
   bool receive(uint32_t helper, PartDone done);

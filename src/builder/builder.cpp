@@ -67,6 +67,8 @@ class Builder : public Machine {
       readouts_.on_close(*readout);
       relay_.on_close(*readout);
       fetcher_.on_close(*readout);
+    } else if (const std::optional<uint32_t> source = fetcher_.source_on_line(peer)) {
+      fetcher_.on_line_close(*source);
     } else if (batches_.owns(peer)) {
       batches_.on_close(peer);
     }
@@ -78,6 +80,9 @@ class Builder : public Machine {
     }
     if (const std::optional<uint32_t> readout = readouts_.index_of(peer)) {
       return relay_.on_message(*readout, message) || fetcher_.on_message(*readout, message);
+    }
+    if (const std::optional<uint32_t> source = fetcher_.source_on_line(peer)) {
+      return fetcher_.on_message(*source, message);
     }
     if (batches_.owns(peer)) {
       return batches_.on_message(peer, message);

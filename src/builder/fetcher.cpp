@@ -9,6 +9,9 @@ constexpr uint64_t most_request_bytes = 256U << 10;
 /// As many as a World has workers at most.
 constexpr size_t most_readings_at_once = 8;
 
+/// To a host whose parts are taken over. The one for bulk work comes after these.
+constexpr uint32_t urgent_lines = 4;
+
 /// The most that the reply takes on the wire, with the headers of its packets.
 uint64_t wire_bytes(const Request& request) {
   return request.bytes + request.bytes / 16 + 160;
@@ -35,11 +38,10 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
     : world_(world),
       readouts_(readouts),
       find_rings_(std::move(find_rings)),
-      is_taken_over_(beside_other_builders(config, self)),
       offloads_(world, most_readings_at_once),
       request_list_(config),
       cap_(config.credit_bytes),
-      wide_(readouts.size(), std::ranges::count(is_taken_over_, true) > 0),
+      wide_(beside_other_builders(config, self)),
       open_(readouts.size()) {
   for (const Node& node : config.nodes_of(Role::readout)) {
     is_on_own_host_.push_back(node.host == self.host);
@@ -129,7 +131,7 @@ Instant Fetcher::step() {
       timer_.stop();
     }
   }
-  wide_.step(now);
+  wide_.step();
   const bool yields = cap_.has_network() && now < wide_.busy_until();
   if (!yields) {
     for (const JobClass job_class : all_classes) {
@@ -156,7 +158,7 @@ void Fetcher::ask_what_cap_allows(JobClass job_class, Instant now) {
                  : !world_.is_open(readouts_.peer(next->request.readout))) {
       // Parts that are taken over go mostly through the wide window, so they wait for its turns and its size.
       // That is no fault of their source.
-      const bool takes_turns = is_taken_over_[next->request.readout] && !cap_.is_fixed();
+      const bool takes_turns = wide_.is_taken_over(next->request.readout) && !cap_.is_fixed();
       next->turn_came = takes_turns ? never : std::min(next->turn_came, now);
       ++next;
     } else {
@@ -198,12 +200,30 @@ void Fetcher::ask_through_wide_window(Instant now) {
   }
 }
 
+std::optional<uint32_t> Fetcher::source_on_line(Peer peer) const {
+  const Peer first = peer_of(dialled_node(peer));
+  return peer < first_accepted_peer && peer != first ? readouts_.index_of(first) : std::nullopt;
+}
+
+Peer Fetcher::route(const Pending& pending) {
+  const Peer first = readouts_.peer(pending.request.readout);
+  if (!wide_.is_taken_over(pending.request.readout) || !world_.is_open(first)) {
+    return first;
+  }
+  // A builder may get every second or fourth job, so their numbers are hashed.
+  const uint64_t hash = pending.draft->job().number.value * 0x9E3779B97F4A7C15U >> 32;
+  const Peer line =
+      peer_of(dialled_node(first), is_bulk(pending.job_class()) ? urgent_lines : hash % urgent_lines);
+  world_.dial_once(line);
+  return world_.is_open(line) ? line : first;
+}
+
 /// If the connection has just closed, on_close() follows and hands the request back.
 void Fetcher::ask(Pending pending) {
   const Job& job = pending.draft->job();
   Fetch fetch{open_.new_number(), job.epoch,  job.last_trigger, std::move(pending.request.pieces),
               pending.delivery,   job.overdue};
-  world_.send(readouts_.peer(pending.request.readout), fetch);
+  world_.send(route(pending), fetch);
   pending.request.pieces = std::move(fetch.pieces);
 
   pending.sent = world_.now();
@@ -225,6 +245,7 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
     return false;
   }
   Pending pending = open_.take(readout, reply.request, world_.now());
+  pending.draft->note_lag(reply.waited);
   if (pending.delivery == Delivery::compressed) {
     tell_cap_of_reply(pending);
   }
@@ -244,6 +265,9 @@ void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
   const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout));
   wide_.on_reply(request.readout, request.bytes, counters ? counters->least_round_trip : 0ns, world_.now());
+  if (pending.wide_loan) {
+    wide_.on_repaid(pending.wide_loan, world_.now() - pending.sent);
+  }
   cap_.on_reply({request.bytes, world_.now() - pending.sent,
                  counters ? std::optional(counters->least_round_trip) : std::nullopt});
 }
@@ -254,6 +278,11 @@ void Fetcher::deliver(Pending& pending, Fetched reply, const Bytes& payload) {
 }
 
 void Fetcher::on_close(uint32_t readout) {
+  for (uint32_t line = 1; line <= urgent_lines; ++line) {
+    if (const Peer peer = peer_of(dialled_node(readouts_.peer(readout)), line); world_.is_open(peer)) {
+      world_.close(peer);
+    }
+  }
   for (const auto& [number, pending] : open_.take_all(readout)) {
     for (const Piece& piece : pending.request.pieces) {
       pending.draft->note_unanswered(piece);

@@ -22,6 +22,10 @@ namespace pluck {
 /// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
 /// node that is silent, slow or wrong is disconnected, and its pieces are handed back, so it delays a part
 /// once, briefly, and later parts not at all.
+///
+/// A host whose parts are taken over is asked on several connections, which stand and fall together. TCP
+/// paces each of them by what it has lately carried, so one alone is slow to make up for a stall. Bulk work
+/// has one of its own, and other work overtakes it.
 class Fetcher {
  public:
   Fetcher(World& world, const Config& config, const Node& self, Dialler& readouts, FindRings find_rings = {});
@@ -32,6 +36,9 @@ class Fetcher {
 
   bool on_message(uint32_t readout, const Message& message);
   void on_close(uint32_t readout);
+  /// The readout node at the end of a further connection. The closing of one is for on_line_close().
+  std::optional<uint32_t> source_on_line(Peer peer) const;
+  void on_line_close(uint32_t readout) { world_.close(readouts_.peer(readout)); }
   Instant step();
 
   uint64_t bytes_fetched() const { return bytes_fetched_; }
@@ -45,6 +52,7 @@ class Fetcher {
   bool has_waiting() const;
   void ask_what_cap_allows(JobClass job_class, Instant now);
   void ask_through_wide_window(Instant now);
+  Peer route(const Pending& pending);
   void ask(Pending pending);
   bool receive(uint32_t readout, Fetched reply, const Bytes& payload);
   void tell_cap_of_reply(const Pending& pending);
@@ -55,7 +63,6 @@ class Fetcher {
   Dialler& readouts_;
   FindRings find_rings_;
   std::vector<bool> is_on_own_host_;  ///< By readout node.
-  std::vector<bool> is_taken_over_;   ///< Likewise: it is on another host, which has a builder of its own.
   Offloads offloads_;
   std::vector<std::unique_ptr<PieceWriter>> idle_writers_;
   RequestList request_list_;

@@ -37,6 +37,9 @@ class PackDraft {
   /// For Part::unanswered.
   void note_unanswered(const Piece& piece) { outcome_.part.unanswered.add(piece.links); }
 
+  /// For Part::lag_time.
+  void note_lag(Duration waited) { outcome_.part.lag_time = std::max(outcome_.part.lag_time, waited); }
+
   /// Offers the room that some pieces' bytes lie in, so that they may stay there.
   void build_in(PayloadRoom room) {
     if (room_.empty()) {

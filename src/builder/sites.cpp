@@ -70,6 +70,24 @@ std::vector<StorageId> Sites::storage_beside(const RangeSet<uint32_t>& builders)
   return nodes;
 }
 
+uint32_t Sites::stand_in_for(uint32_t builder, const RangeSet<uint32_t>& relieved, uint64_t turn) const {
+  std::vector<uint32_t> slow;
+  std::vector<uint32_t> well{self_};
+  for (const uint32_t neighbour : neighbour_builders_) {
+    (relieved.contains(neighbour) ? slow : well).push_back(neighbour);
+  }
+  const auto rank = std::ranges::find(slow, builder);
+  if (rank == slow.end()) {
+    return self_;
+  }
+  std::ranges::sort(well);
+  std::vector<uint32_t> team;
+  for (size_t place = (rank - slow.begin()) % well.size(); place < well.size(); place += slow.size()) {
+    team.push_back(well[place]);
+  }
+  return std::ranges::binary_search(team, self_) ? self_ : team[turn % team.size()];
+}
+
 uint32_t Sites::builder_for(uint32_t site, uint64_t turn) const {
   const std::vector<uint32_t>& builders = builders_[site];
   const bool is_own = builders.empty() || std::ranges::binary_search(builders, self_);

@@ -21,6 +21,11 @@ class Sites {
   /// This builder if it is at the site or the site has none. Otherwise the site's builders take turns.
   uint32_t builder_for(uint32_t site, uint64_t turn) const;
 
+  /// Who is to pull the samples of a relieved builder's host. Each of the others stands in for only one such
+  /// host while there are enough of them, and all builders agree on which. So the stalls of two slow hosts do
+  /// not add up, and their replies do not meet at one port. This builder is the first choice.
+  uint32_t stand_in_for(uint32_t builder, const RangeSet<uint32_t>& relieved, uint64_t turn) const;
+
   /// The storage nodes on the hosts of these builders.
   std::vector<StorageId> storage_beside(const RangeSet<uint32_t>& builders) const;
 

@@ -12,9 +12,12 @@ namespace {
 constexpr Duration least_burst_time = 5ms;
 /// About what a port of 1 Gbit/s passes on in two bursts.
 constexpr uint64_t first_bytes = 1U << 20;
-/// A holder gets further loans for this long, so that every turn ends and is judged.
+/// 60 ms of a host's samples at 100 kHz on the full detector.
+constexpr uint64_t most_trusted_bytes = 16U << 20;
+/// A holder that the port limits gets further loans for this long, so that its turn ends and is judged.
 constexpr Duration open_time = peer_patience / 5;
-constexpr Duration longest_turn = peer_patience * 4 / 5;
+/// A source is trusted with what it delivers in this time.
+constexpr Duration trusted_time = peer_patience * 2 / 5;
 
 uint64_t shown_by(uint64_t burst) {
   return std::min(2 * burst - std::min(2 * burst, Cap::least), Cap::most);
@@ -22,16 +25,19 @@ uint64_t shown_by(uint64_t burst) {
 
 }  // namespace
 
-WideWindow::WideWindow(size_t sources, bool takes_over)
-    : least_port_bytes_(takes_over ? first_bytes : 0),
-      port_bytes_(least_port_bytes_),
-      source_bytes_(sources, first_bytes) {}
+WideWindow::WideWindow(const std::vector<bool>& is_taken_over)
+    : least_port_bytes_(std::ranges::count(is_taken_over, true) > 0 ? first_bytes : 0),
+      port_bytes_(least_port_bytes_) {
+  for (const bool is : is_taken_over) {
+    sources_.push_back({is, first_bytes});
+  }
+}
 
 bool WideWindow::allows(uint32_t source, uint64_t bytes, Instant now) const {
-  if (turn_ && (turn_->source != source || now - turn_->began >= open_time)) {
-    return false;
-  }
-  return (turn_ ? turn_->lent : 0) + bytes <= std::min(port_bytes_, source_bytes_[source]);
+  const uint64_t owed = (turn_ ? turn_->lent : 0) + bytes;
+  const bool suits_port = owed <= port_bytes_ && (!turn_ || now - turn_->began < open_time);
+  return holder().value_or(source) == source && owed <= sources_[source].trusted &&
+         (suits_port || is_taken_over(source));
 }
 
 WideWindow::Loan WideWindow::lend(uint32_t source, uint64_t bytes, Instant now) {
@@ -41,7 +47,7 @@ WideWindow::Loan WideWindow::lend(uint32_t source, uint64_t bytes, Instant now) 
   turn_->lent += bytes;
   turn_->largest_loan = std::max(turn_->largest_loan, bytes);
   turn_->most_lent = std::max(turn_->most_lent, turn_->lent);
-  return {this, GiveBack{bytes}};
+  return {this, GiveBack{bytes, turn_->lent}};
 }
 
 void WideWindow::GiveBack::operator()(WideWindow* window) const {
@@ -61,7 +67,6 @@ void WideWindow::on_reply(uint32_t source, uint64_t bytes, Duration round_trip, 
     return;
   }
   turn_->best_burst = std::max(turn_->best_burst, burst_.bytes);
-  turn_->delivered += source == turn_->source ? bytes : 0;
   // If the next reply comes by then, the port is at least half full. Other sources' may lie between the
   // holder's.
   if (source == turn_->source || now < turn_->busy_until) {
@@ -70,7 +75,16 @@ void WideWindow::on_reply(uint32_t source, uint64_t bytes, Duration round_trip, 
   }
 }
 
-void WideWindow::step(Instant now) {
+/// A source answers in order, so it has delivered all that it then owed in that time.
+void WideWindow::on_repaid(const Loan& loan, Duration took) {
+  const uint64_t owed = loan.get_deleter().owed;
+  const uint64_t shown = owed * (trusted_time / 1ms) / (std::max(took, trusted_time / 2) / 1ms);
+  uint64_t& trusted = sources_[turn_.value().source].trusted;
+  trusted =
+      std::clamp(took > trusted_time ? shown : std::max(trusted, shown), Cap::least / 2, most_trusted_bytes);
+}
+
+void WideWindow::step() {
   if (!turn_ || turn_->lent > 0) {
     return;
   }
@@ -79,14 +93,6 @@ void WideWindow::step(Instant now) {
     port_bytes_ =
         std::min(port_bytes_, std::max({shown_by(turn.best_burst), port_bytes_ / 4 * 3, least_port_bytes_}));
   }
-  uint64_t& trusted = source_bytes_[turn.source];
-  const Duration lasted = now - turn.began;
-  if (lasted > longest_turn) {
-    trusted = turn.delivered * (longest_turn / 2 / 1ms) / (lasted / 1ms);
-  } else if (2 * lasted <= longest_turn) {
-    trusted = std::max(trusted, 2 * turn.most_lent);
-  }
-  trusted = std::clamp(trusted, Cap::least / 2, Cap::most);
 }
 
 }  // namespace pluck

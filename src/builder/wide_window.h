@@ -18,13 +18,17 @@ namespace pluck {
 /// The window and the cap together are what the builder's port has been seen to pass on in 10 ms, or in four
 /// round trips. That bounds how long a later request waits behind them, and it shuts the window behind a slow
 /// port.
+///
+/// That does not hold for a host whose parts are taken over. It is sick, so each round trip to it can take
+/// tens of milliseconds, and it shows nothing of this port. It is asked for whole parts, as it would have
+/// sent whole packs to a partner (journal/sick-hosts.md).
 class WideWindow {
  public:
-  /// A builder that `takes_over` the parts of other builders hears only from hosts that are sick, which show
-  /// nothing of its port. So it takes that for one of 1 Gbit/s at least.
-  WideWindow(size_t sources, bool takes_over);
+  /// Each source has a place in `is_taken_over`.
+  explicit WideWindow(const std::vector<bool>& is_taken_over);
 
   uint64_t bytes() const { return port_bytes_; }
+  bool is_taken_over(uint32_t source) const { return sources_[source].is_taken_over; }
   std::optional<uint32_t> holder() const { return turn_ ? std::optional(turn_->source) : std::nullopt; }
   bool allows(uint32_t source, uint64_t bytes, Instant now) const;
   /// Until then the holder's replies are filling the port.
@@ -32,6 +36,7 @@ class WideWindow {
 
   struct GiveBack {
     uint64_t bytes;
+    uint64_t owed;  ///< By the source when it was asked, with these.
     void operator()(WideWindow* window) const;
   };
   using Loan = std::unique_ptr<WideWindow, GiveBack>;
@@ -39,10 +44,16 @@ class WideWindow {
 
   /// For every reply from another host. `round_trip` is the least of its connection.
   void on_reply(uint32_t source, uint64_t bytes, Duration round_trip, Instant now);
+  /// For a reply to a request that had a loan.
+  void on_repaid(const Loan& loan, Duration took);
   /// Frees the window if its holder owes nothing.
-  void step(Instant now);
+  void step();
 
  private:
+  struct Source {
+    bool is_taken_over = false;
+    uint64_t trusted = 0;  ///< What it can deliver long before it is overdue.
+  };
   struct Turn {
     uint32_t source = 0;
     Instant began;
@@ -50,7 +61,6 @@ class WideWindow {
     uint64_t lent = 0;
     uint64_t most_lent = 0;
     uint64_t largest_loan = 0;
-    uint64_t delivered = 0;
     uint64_t best_burst = 0;
   };
   /// The replies that followed one within a short time.
@@ -60,9 +70,10 @@ class WideWindow {
     uint64_t may_show = 0;  ///< A builder that was held up reads much at once, so each counts only so far.
   };
 
-  uint64_t least_port_bytes_;
+  std::vector<Source> sources_;
+  uint64_t
+      least_port_bytes_;  ///< A builder that takes parts over takes its port for one of 1 Gbit/s at least.
   uint64_t port_bytes_;
-  std::vector<uint64_t> source_bytes_;  ///< What each can be trusted to deliver before it is overdue.
   std::optional<Turn> turn_;
   Burst burst_;
 };

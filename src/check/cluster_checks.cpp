@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "config/live_keys.h"
 #include "core/wording.h"
 #include "launch/host.h"
 #include "ring/ring_writer.h"
@@ -24,16 +25,6 @@ std::string describe(const Nodes& nodes) {
   return fmt::format("{} on host {}", some_of(names, max_named), nodes.front()->host);
 }
 
-std::vector<std::string> differing_keys(const std::vector<Setting>& ours, const Setup& theirs) {
-  std::vector<std::string> keys;
-  for (const Setting& setting : ours) {
-    if (std::ranges::find(theirs.settings, setting) == theirs.settings.end()) {
-      keys.push_back(setting.key);
-    }
-  }
-  return keys;
-}
-
 /// The least by which the node's clock is certain to be ahead, or if negative, behind.
 Duration certain_lead(const Sighting& sighting) {
   return std::max(sighting.least_lead, std::min(0ns, sighting.most_lead));
@@ -41,13 +32,14 @@ Duration certain_lead(const Sighting& sighting) {
 
 class Judge {
  public:
-  Judge(const Config& config, std::span<const Sighting> sightings, std::span<const NodeId> retired)
-      : config_(config), sightings_(sightings), retired_(retired) {}
+  Judge(const Config& config, const ClusterView& view)
+      : config_(config), view_(view), sightings_(view.sightings), retired_(view.status.retired) {}
 
-  Findings run(bool is_applied) && {
+  Findings run() && {
     check_answers();
     if (std::ranges::any_of(sightings_, [](const Sighting& one) { return one.setup.has_value(); })) {
-      check_settings(is_applied);
+      check_settings();
+      check_versions();
       check_clocks();
     }
     return std::move(findings_);
@@ -94,13 +86,49 @@ class Judge {
           });
   }
 
-  void check_settings(bool is_applied) {
-    std::vector<Setting> ours = shared_settings(config_);
-    std::erase_if(ours, [&](const Setting& one) { return is_applied && one.key.starts_with("selection."); });
-    judge("configuration", "the nodes that answer run with the same settings as this machine",
-          [&](const Node& /*node*/, const Sighting& sighting) -> Complaint {
-            const auto keys =
-                sighting.setup ? differing_keys(ours, *sighting.setup) : std::vector<std::string>();
+  /// What `pluck apply` has changed makes a node stale at most.
+  std::vector<std::string> wrong_keys_of(const Node& node) const {
+    const auto found = view_.residents.find(node.id);
+    if (found == view_.residents.end() || found->second.is_of_last_release) {
+      return {};
+    }
+    const auto is_known_in = [](const std::vector<Setting>& settings, const std::string& key) {
+      return std::ranges::count(settings, key, &Setting::key) > 0;
+    };
+    std::vector<std::string> keys = differing_keys(view_.settings, found->second.settings);
+    std::erase_if(keys, [&](const std::string& key) {
+      // Another version may have other keys.
+      return is_live_key(key)
+                 ? view_.is_applied || key == format_key
+                 : !is_known_in(view_.settings, key) || !is_known_in(found->second.settings, key);
+    });
+    return keys;
+  }
+
+  void check_versions() {
+    std::string text = describe_versions(view_.residents);
+    const LogState* const state = log_state(view_.status);
+    if (state != nullptr) {
+      text += fmt::format("; the cluster's format is {}", state->version);
+    }
+    const bool are_mixed = count_versions(view_.residents).size() > 1;
+    const bool may_rise = state != nullptr && state->version < newest_version;
+    if (may_rise) {
+      text += fmt::format(", and cluster.format can raise it to {} once every host and client is upgraded",
+                          newest_version);
+    }
+    if (!view_.residents.empty()) {
+      findings_.push_back({"versions", are_mixed || may_rise ? Verdict::note : Verdict::ok, std::move(text)});
+    }
+    if (std::optional<std::string> stale = describe_stale(config_, view_.residents)) {
+      findings_.push_back({"stale", Verdict::note, std::move(*stale)});
+    }
+  }
+
+  void check_settings() {
+    judge("configuration", "the nodes that answer started with no settings that conflict with this machine's",
+          [&](const Node& node, const Sighting& /*sighting*/) -> Complaint {
+            const std::vector<std::string> keys = wrong_keys_of(node);
             if (keys.empty()) {
               return std::nullopt;
             }
@@ -135,6 +163,7 @@ class Judge {
   }
 
   const Config& config_;
+  const ClusterView& view_;
   std::span<const Sighting> sightings_;
   std::span<const NodeId> retired_;
   Findings findings_;
@@ -142,16 +171,15 @@ class Judge {
 
 }  // namespace
 
-Findings check_cluster(const Config& config, std::span<const Sighting> sightings,
-                       std::span<const NodeId> retired, bool expected_up, bool is_applied) {
+Findings check_cluster(const Config& config, const ClusterView& view, bool expected_up) {
   const auto is_silent = [](const Sighting& sighting) { return !sighting.setup && !sighting.objection; };
-  if (!expected_up && std::ranges::all_of(sightings, is_silent)) {
+  if (!expected_up && std::ranges::all_of(view.sightings, is_silent)) {
     return {
         {"nodes", Verdict::note,
          "none is up; check again after `pluck up`, to compare the hosts' credentials, configurations and "
          "clocks"}};
   }
-  return Judge(config, sightings, retired).run(is_applied);
+  return Judge(config, view).run();
 }
 
 }  // namespace pluck

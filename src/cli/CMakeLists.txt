@@ -9,6 +9,7 @@ target_link_libraries(pluck PRIVATE
   pluck_etcd
   pluck_explain
   pluck_export
+  pluck_hits
   pluck_launch
   pluck_link
   pluck_monitor

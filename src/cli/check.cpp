@@ -11,6 +11,7 @@
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
+#include "config/live_keys.h"
 #include "core/wording.h"
 #include "launch/process.h"
 #include "launch/stranded_data.h"
@@ -46,14 +47,22 @@ std::optional<Finding> check_copies(const Config& config, std::span<const Sighti
   return check_stored_copies(config, status);
 }
 
-std::vector<NodeId> retired_nodes(const Config& config, std::span<const Sighting> sightings) {
-  if (std::ranges::none_of(sightings, [](const Sighting& one) { return one.setup.has_value(); })) {
-    return {};
+ClusterView view_cluster(const Config& config, std::vector<Sighting> sightings,
+                         const std::filesystem::path& file) {
+  ClusterView view{.sightings = std::move(sightings), .settings = settings_of(config, file)};
+  if (std::ranges::none_of(view.sightings, [](const Sighting& one) { return one.setup.has_value(); })) {
+    return view;
   }
-  return Client::connect(config).and_then(&Client::status).value_or(ClusterStatus{}).retired;
+  if (Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status)) {
+    view.residents = residents_of(config, *status, file);
+    view.status = std::move(*status);
+  }
+  const std::optional<KnownConfiguration> logged = logged_configuration(config);
+  view.is_applied = logged && logged->is_applied;
+  return view;
 }
 
-Findings check_others(const Config& config, const Result<Host>& host) {
+Findings check_others(const Config& config, const Result<Host>& host, const std::filesystem::path& file) {
   const bool is_up = host && has_running_node(*host);
   std::error_code error;
   const bool lacks_credentials = !std::filesystem::exists(credentials_dir(config), error) && !error;
@@ -64,9 +73,7 @@ Findings check_others(const Config& config, const Result<Host>& host) {
   if (!sightings) {
     return {{"credentials", Verdict::fault, sightings.error().message}};
   }
-  const std::optional<KnownConfiguration> logged = logged_configuration(config);
-  Findings findings = check_cluster(config, *sightings, retired_nodes(config, *sightings), is_up,
-                                    logged && logged->is_applied);
+  Findings findings = check_cluster(config, view_cluster(config, *sightings, file), is_up);
   if (const std::optional<Finding> copies = check_copies(config, *sightings)) {
     findings.push_back(*copies);
   }
@@ -107,7 +114,7 @@ Result<> check(const Config& config, const std::filesystem::path& file, const st
   findings.push_back(check_spare_storage(config, host ? &*host : nullptr));
   std::ranges::move(check_racks(config), std::back_inserter(findings));
   std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
-  std::ranges::move(check_others(config, host), std::back_inserter(findings));
+  std::ranges::move(check_others(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_archive(config, host ? &*host : nullptr), std::back_inserter(findings));
   for (const Finding& finding : findings) {
     print(finding, json);

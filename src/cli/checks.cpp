@@ -33,7 +33,7 @@ Result<> replay(const Source& source, const RunOptions& options) {
   Replay selections(run->settings);
   Losses losses;
   PLUCK_TRY((*client)->read_records(
-      *run, {.unsaved = RecordQuery::Unsaved::include, .with_packs = false},
+      *run, {.unsaved = RecordQuery::Unsaved::include, .with_packs = false, .as_saved = true},
       [&](const Record& record) {
         if (losses.records.contains(record.number() - 1)) {
           selections.resume_at(record.accepted);

@@ -1,5 +1,5 @@
 // pluck exclude and pluck include
-#include "cli/command_line.h"
+#include "cli/read_options.h"
 #include "client/client.h"
 #include "output/text.h"
 
@@ -7,23 +7,23 @@ namespace pluck {
 namespace {
 
 struct Targets {
-  std::vector<uint32_t> modules;
-  std::vector<uint32_t> links;
+  RangeSet<uint32_t> modules;
+  RangeSet<uint32_t> links;
 };
 
 Result<RangeSet<LinkId>> links_of(const Targets& targets, const Geometry& detector) {
   RangeSet<LinkId> links;
-  for (const uint32_t module : targets.modules) {
-    if (module >= detector.modules) {
-      return bad_input("there is no module {}; the last is {}", module, detector.modules - 1);
+  for (const auto [first, end] : targets.modules.ranges) {
+    if (end > detector.modules) {
+      return bad_input("there is no module {}; the last is {}", end - 1, detector.modules - 1);
     }
-    links.add(detector.links_of(ModuleId{module}));
+    links.add({detector.links_of(ModuleId{first}).begin, detector.links_of(ModuleId{end - 1}).end});
   }
-  for (const uint32_t link : targets.links) {
-    if (link >= detector.links()) {
-      return bad_input("there is no link {}; the last is {}", link, detector.links() - 1);
+  for (const auto [first, end] : targets.links.ranges) {
+    if (end > detector.links()) {
+      return bad_input("there is no link {}; the last is {}", end - 1, detector.links() - 1);
     }
-    links.add({LinkId{link}, LinkId{link + 1}});
+    links.add({LinkId{first}, LinkId{end}});
   }
   return links;
 }
@@ -47,14 +47,12 @@ void add_command(CommandLine& line, const std::string& name, const std::string& 
   auto targets = std::make_shared<Targets>();
   CLI::App& command =
       line.add(name, purpose, [=](const Config& config) { return set_excluded(config, *targets, excluded); });
-  add_integer<uint32_t>(command, "--module", "All links of this module; may be repeated",
-                        [targets](uint32_t module) { targets->modules.push_back(module); })
-      ->type_name("M")
-      ->trigger_on_parse();
-  add_integer<uint32_t>(command, "--link", "This link; may be repeated",
-                        [targets](uint32_t link) { targets->links.push_back(link); })
-      ->type_name("L")
-      ->trigger_on_parse();
+  add_ranges(command, "--module", "All links of these modules, such as 4-7,12; may be repeated", UINT32_MAX,
+             [targets](Range<uint32_t> modules) { targets->modules.add(modules); })
+      ->type_name("M");
+  add_ranges(command, "--link", "These links; may be repeated", UINT32_MAX, [targets](Range<uint32_t> links) {
+    targets->links.add(links);
+  })->type_name("L");
 }
 
 void describe(CommandLine& line) {

@@ -217,7 +217,7 @@ Result<> explain_one(Client& client, const Config& config, const RunInfo& run, R
     print_json(*trace, explanation, run);
     return {};
   }
-  print_decision(*trace, explanation, config.links.clock_offset);
+  print_decision(*trace, explanation, run.clock_offset);
   print_hits(trace->record.accepted.decision);
   print_timings(*trace, explanation);
   print_losses(explanation.losses);

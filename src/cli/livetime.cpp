@@ -76,7 +76,7 @@ Result<> livetime(const Source& source, const RunOptions& options, LivetimeDetai
   if (options.json) {
     fmt::print("{}\n", livetime_json(watch->livetime(detail)));
   } else {
-    print_readable(watch->livetime(detail), options.clock_offset);
+    print_readable(watch->livetime(detail), watch->run().clock_offset);
   }
   if (const Result<> whole = check_whole(watch->run(), watch->losses()); !whole) {
     return loss("{}. These figures lack the dead time and pauses that may have been logged there",

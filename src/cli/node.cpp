@@ -4,17 +4,21 @@
 #include <csignal>
 #include <fstream>
 
+#include "archiver/archive_witness.h"
 #include "archiver/run.h"
 #include "builder/run.h"
 #include "cli/command_line.h"
+#include "cli/version.h"
 #include "config/host_copy.h"
 #include "core/heap.h"
 #include "etcd/run.h"
+#include "hits/run.h"
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
 #include "launch/host.h"
 #include "launch/limits.h"
 #include "launch/own_state.h"
+#include "launch/own_upkeep.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
 #include "launch/up.h"
@@ -56,6 +60,8 @@ Result<> run_role(const Config& config, const Node& node, const std::filesystem:
       return run_monitor(config, node);
     case Role::archiver:
       return run_archiver(config, node, config_file);
+    case Role::finder:
+      return run_finder(config, node);
   }
   return {};
 }
@@ -77,11 +83,17 @@ Result<> prepare_and_run(const Host& host, const Node& node, const std::filesyst
     PLUCK_TRY(put_in_force(host, config_file));
     lock->release();
   }
-  std::jthread confirmation;
+  std::jthread follower;
   if (!lock_holder(lock_file(config, host.supervisor()))) {
     // Whatever restarts this node, such as systemd, starts it from the new copy.
-    confirmation = confirm_copy(host, config_file, [] { _exit(1); });
+    follower = follow_leader(host, config_file, [&node](Misstarted nodes) {
+      if (nodes == Misstarted::all || node.role != Role::link) {
+        _exit(1);
+      }
+    });
   }
+  offer_upkeep(config, node, config_file, release_and_commit());
+  take_note_from_archive(config, node);
   return run_role(config, node, config_file);
 }
 

@@ -2,19 +2,18 @@
 #include <cmath>
 #include <thread>
 
+#include "cli/link_options.h"
 #include "cli/read_options.h"
 #include "client/peek_client.h"
 #include "output/fragment_text.h"
 #include "output/record_json.h"
 #include "output/standard_output.h"
-#include "records/query_text.h"
 
 namespace pluck {
 namespace {
 
 struct PeekOptions {
-  RangeSet<uint64_t> links;
-  RangeSet<uint64_t> modules;
+  LinkOptions links;
   std::optional<GivenStretch> between;
   int64_t newest_ns = PeekRequest().newest.count();
   std::optional<double> every;
@@ -71,7 +70,7 @@ void print_readable(const Peek& peek, Duration clock_offset) {
 }
 
 Result<> peek(const Config& config, const PeekOptions& options) {
-  Result<RangeSet<LinkId>> links = links_to_peek_at(options.modules, options.links, config.detector);
+  Result<RangeSet<LinkId>> links = options.links.chosen(config.detector);
   PLUCK_TRY(links);
   const Duration offset = config.links.clock_offset;
   PeekRequest request{.links = std::move(*links), .newest = Duration{options.newest_ns}};
@@ -100,20 +99,11 @@ Result<> peek(const Config& config, const PeekOptions& options) {
   return {};
 }
 
-void add_numbers(CLI::App& command, const std::string& name, RangeSet<uint64_t>& numbers,
-                 const std::string& purpose) {
-  const auto take = [name, &numbers](const std::string& text) {
-    numbers.add(option_value(name, parse_number_list(text, UINT32_MAX - 1)));
-  };
-  command.add_option_function<std::string>(name, take, purpose)->type_name("LIST")->trigger_on_parse();
-}
-
 void describe(CommandLine& line) {
   auto options = std::make_shared<PeekOptions>();
   CLI::App& command = line.add("peek", "Show samples from the buffers, without a run or a record",
                                [options](const Config& config) { return peek(config, *options); });
-  add_numbers(command, "--links", options->links, "These links, such as 70-79,133 (default all)");
-  add_numbers(command, "--modules", options->modules, "All links of these modules, such as 3,4");
+  options->links.add_to(command);
   CLI::Option* between = add_between(command, "The samples from one time up to another", options->between);
   bind_integer<int64_t>(command, "--newest", options->newest_ns,
                         "So many nanoseconds of the newest samples (default 1000000)")

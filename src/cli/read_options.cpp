@@ -40,6 +40,18 @@ DetectorTime GivenTime::with(Duration clock_offset) const {
   return parse_time(text, clock_offset).value();
 }
 
+CLI::Option* add_ranges(CLI::App& command, const std::string& name, const std::string& purpose, uint32_t most,
+                        std::function<void(Range<uint32_t>)> take) {
+  const auto parse = [name, most, take = std::move(take)](const std::string& text) {
+    const RangeSet<uint64_t> numbers =
+        option_value(name, parse_number_list(text, std::min(most, UINT32_MAX - 1)));
+    for (const auto [begin, end] : numbers.ranges) {
+      take({static_cast<uint32_t>(begin), static_cast<uint32_t>(end)});
+    }
+  };
+  return command.add_option_function<std::string>(name, parse, purpose)->trigger_on_parse();
+}
+
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
                       std::function<void(GivenTime)> take) {
   const auto parse = [name, take = std::move(take)](const std::string& text) {
@@ -71,6 +83,10 @@ Result<RecordQuery> ReadOptions::query() const {
       return bad_input("--between: the end must be after the beginning");
     }
   }
+  const auto is_dated = [](const std::optional<GivenTime>& given) { return given && is_date(given->text); };
+  query.dates = {{is_dated(at_ ? at_ : from_), is_dated(at_ ? at_ : to_)},
+                 {between_ && is_date(between_->first.text), between_ && is_date(between_->second.text)},
+                 clock_offset};
   if (query.time && query.time->end < query.time->begin) {
     return bad_input("--to is before --from");
   }
@@ -110,15 +126,10 @@ Result<> ReadOptions::for_each_run(Reader& reader, const RecordQuery& query,
 }
 
 void ReadOptions::add_excerpt_to(CLI::App& command) {
-  const auto take_links = [&](const std::string& text) {
-    const RangeSet<uint64_t> links = option_value("--links", parse_number_list(text, UINT32_MAX - 1));
-    for (const Range<uint64_t> range : links.ranges) {
-      query_.excerpt.links.add({LinkId(range.begin), LinkId(range.end)});
-    }
-  };
-  command.add_option_function<std::string>("--links", take_links, "Read only these links, such as 70-79,133")
-      ->type_name("LINKS")
-      ->trigger_on_parse();
+  add_ranges(
+      command, "--links", "Read only these links, such as 70-79,133", UINT32_MAX,
+      [&](Range<uint32_t> links) { query_.excerpt.links.add({LinkId{links.begin}, LinkId{links.end}}); })
+      ->type_name("LINKS");
   add_between(command, "Read only the samples from one time up to another", between_);
 }
 
@@ -140,13 +151,17 @@ void ReadOptions::add_filters_to(CLI::App& command) {
            [&](GivenTime given) { at_ = std::move(given); })
       ->excludes(from, to);
   command.add_flag("--all-runs", all_runs_, "Search every run")->excludes("--run");
-  command.add_flag("--incomplete", query_.incomplete, "Only records that were saved with gaps");
+  command.add_flag("--incomplete", query_.incomplete, "Only records with gaps");
   CLI::Option* dumps = command.add_flag_callback("--dumps", [&] { query_.dump = true; }, "Only dumps");
   command.add_flag_callback("--no-dumps", [&] { query_.dump = false; }, "All but dumps")->excludes(dumps);
-  add_integer<uint32_t>(command, "--module", "Only records with this module, or one of these if repeated",
-                        [&](uint32_t module) { query_.modules.emplace_back(module); })
-      ->type_name("M")
-      ->trigger_on_parse();
+  add_ranges(command, "--module", "Only records with one of these modules, such as 4-7,12; may be repeated",
+             UINT16_MAX,
+             [&](Range<uint32_t> modules) {
+               for (uint32_t module = modules.begin; module < modules.end; ++module) {
+                 query_.modules.emplace_back(module);
+               }
+             })
+      ->type_name("M");
   command.add_option_function<std::string>(
       "--type", [&](const std::string& type) { query_.type = type; }, "Only records of this type");
   command.add_option_function<std::string>(

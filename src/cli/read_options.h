@@ -56,6 +56,9 @@ T option_value(const std::string& name, Result<T> parsed) {
   return std::move(*parsed);
 }
 
+/// An option that takes what parse_number_list() does, and may be repeated. It gives each range.
+CLI::Option* add_ranges(CLI::App& command, const std::string& name, const std::string& purpose, uint32_t most,
+                        std::function<void(Range<uint32_t>)> take);
 /// An option that takes what parse_time() does.
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
                       std::function<void(GivenTime)> take);

@@ -3,12 +3,10 @@
 
 #include "cli/read_options.h"
 #include "cli/reading.h"
-#include "client/archived_losses.h"
 #include "client/known_losses.h"
 #include "core/wording.h"
 #include "output/fragment_text.h"
 #include "output/record_json.h"
-#include "records/dump_gap_search.h"
 
 namespace pluck {
 namespace {
@@ -39,32 +37,11 @@ struct ListOptions : ReadOptions {
     command.add_flag("--decisions", with_decisions, "Also print each record's decision, with its hits");
   }
 
-  std::string describe(const Record& record) const {
+  std::string describe(const Record& record, Duration offset_of_run) const {
     return (spans_runs() ? fmt::format("run {:<6}", run_of(record.accepted.trigger).value) : "") +
-           describe_record(record, clock_offset) + (with_decisions ? describe_decision(record) : "");
+           describe_record(record, offset_of_run) + (with_decisions ? describe_decision(record) : "");
   }
 };
-
-/// It opens each pack, so that no record with a lost one passes for complete.
-Result<> read_checked_records(Reader& client, const RunInfo& run, RecordQuery query,
-                              const std::function<void(const Record&)>& visit) {
-  const bool only_incomplete = std::exchange(query.incomplete, false);
-  query.with_packs = true;
-  HeaderSink sink(
-      [&](const Record& record) {
-        if (!only_incomplete || !record.complete()) {
-          visit(record);
-        }
-      },
-      quick_survey_bytes);
-  Losses losses;
-  PLUCK_TRY(client.read_samples(run, std::move(query), sink, &losses));
-  // The list itself lacks nothing for these.
-  if (const Result<> whole = check_whole(run, {.damaged = std::exchange(losses.damaged, {})}); !whole) {
-    fmt::print(stderr, "pluck: {}\n", whole.error().message);
-  }
-  return check_whole(run, losses);
-}
 
 Result<> list(const Source& source, const ListOptions& options) {
   Result<RecordQuery> query = options.query();
@@ -73,12 +50,12 @@ Result<> list(const Source& source, const ListOptions& options) {
   const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   Text text;
-  const auto print = [&](const Record& record) {
+  const auto print = [&](const RunInfo& run, const Record& record) {
     text.clear();
     if (options.json) {
       append_record_line(text, record, options.with_decisions);
     } else {
-      append(text, options.describe(record));
+      append(text, options.describe(record, run.clock_offset));
     }
     print_bulk({text.data(), text.size()});
     return Result<>();
@@ -88,16 +65,19 @@ Result<> list(const Source& source, const ListOptions& options) {
   RecordQuery search = *query;
   search.incomplete = false;  // The log does not tell which runs have lost packs.
   return options.for_each_run(**client, search, [&](const RunInfo& run) -> Result<> {
-    const Result<bool> may_lack = run.released ? false : *losses ? true : was_archived_damaged(**client, run);
-    PLUCK_TRY(may_lack);
-    Result<> has_all_gaps;
-    const auto show = [&](const Record& record) {
-      has_all_gaps = has_all_gaps.and_then([&] { return check_has_all_gaps(run, record); });
-      return print(record);
-    };
-    PLUCK_TRY(*may_lack ? read_checked_records(**client, run, *query, show)
-                        : (*client)->read_records(run, *query, show));
-    return has_all_gaps;
+    RunInfo doubted = run;
+    // The monitor may not have come to this run yet.
+    doubted.later_losses.doubts_all = losses->has_value();
+    Losses since;
+    const Result<> read = (*client)->read_records(doubted, *query, [&](const Record& record) {
+      since.damaged.add({record.number(), record.number() + (has_lost_samples(record) ? 1 : 0)});
+      return print(run, record);
+    });
+    // The list itself lacks nothing for these.
+    if (const Result<> whole = check_whole(run, since); !whole) {
+      fmt::print(stderr, "pluck: {}\n", whole.error().message);
+    }
+    return read;
   });
 }
 
@@ -139,8 +119,8 @@ class RecordPrinter final : public RecordJsonWriter {
     printed_.add({record.number(), record.number() + 1});
   }
 
-  void print_readable(const Record& record) {
-    print_bulk(options_.describe(record) + describe_fragments(record, detector_));
+  void print_readable(const Record& record, Duration clock_offset) {
+    print_bulk(options_.describe(record, clock_offset) + describe_fragments(record, detector_));
     printed_.add({record.number(), record.number() + 1});
   }
 
@@ -174,7 +154,8 @@ Result<> add_existing(Reader& client, const RunInfo& run, const RangeSet<uint64_
     return Result<>();
   };
   Losses losses;  // So that a short list of gaps is no error.
-  PLUCK_TRY(client.read_records(run, {.numbers = numbers, .with_packs = false}, add, &losses));
+  PLUCK_TRY(
+      client.read_records(run, {.numbers = numbers, .with_packs = false, .as_saved = true}, add, &losses));
   return check_whole(run, losses);
 }
 
@@ -203,7 +184,8 @@ Result<RangeSet<uint64_t>> print_records(Reader& client, const RunInfo& run, con
                                          const GetOptions& options) {
   PLUCK_TRY(check_not_released(run));
   RecordPrinter printer(run.settings.detector, options);
-  HeaderSink readable([&](const Record& record) { printer.print_readable(record); }, quick_survey_bytes);
+  HeaderSink readable([&](const Record& record) { printer.print_readable(record, run.clock_offset); },
+                      quick_survey_bytes);
   SampleSink& sink = options.json ? static_cast<SampleSink&>(printer) : readable;
   Losses losses;
   PLUCK_TRY(again_after_loss([&] {

@@ -82,7 +82,7 @@ Result<> list_runs(const Source& source, bool json) {
   }
   std::vector<std::string> lacking;
   for (const RunSummary& run : *runs) {
-    json ? print_json(run) : print_readable(run, is_ambiguous, *clock_offset);
+    json ? print_json(run) : print_readable(run, is_ambiguous, run.clock_offset.value_or(*clock_offset));
     if (!run.lacks.empty()) {
       lacking.push_back(fmt::format("run {} ({})", run.run, run.lacks));
     }

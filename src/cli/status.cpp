@@ -10,6 +10,7 @@
 #include "client/single_copies.h"
 #include "config/in_force.h"
 #include "core/wording.h"
+#include "launch/census.h"
 #include "log/archive_places.h"
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
@@ -57,7 +58,8 @@ std::string roughly(double time_s) {
 }
 
 /// What is not known is null.
-void print_json(const ClusterStatus& status, const Config& config, const Edits& edits) {
+void print_json(const ClusterStatus& status, const Config& config, const Edits& edits,
+                const Residents& residents) {
   Json json;
   const LogState* const state = log_state(status);
   json["run"] = state != nullptr && state->run != RunNumber{0} ? Json(state->run.value) : Json();
@@ -96,6 +98,9 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   json["not_answering"] = names_of(status.not_answering, config);
   json["not_ready"] = names_of(status.not_ready, config);
   json["retired"] = names_of(status.retired, config);
+  json["format"] = state != nullptr ? Json(state->version) : Json();
+  json["versions"] = count_versions(residents);
+  json["stale"] = names_of_stale(config, residents);
   json["file_differs"] = edits ? Json(*edits) : Json();
   json["alarms"] = Json::array();
   const std::vector<Alarm> alarms = find_alarms(status, config);
@@ -128,7 +133,7 @@ void print_run(const LogState* state) {
 void print_nodes(const ClusterStatus& status, const Config& config) {
   std::vector<std::string> counts;
   for (const Role role : {Role::readout, Role::trigger, Role::etcd, Role::builder, Role::storage,
-                          Role::monitor, Role::archiver}) {
+                          Role::monitor, Role::archiver, Role::finder}) {
     const std::span<const Node> nodes = config.nodes_of(role);
     const auto ready = std::ranges::count_if(nodes, [&](const Node& node) {
       const std::optional<Report>& report = status.reports.at(node.id.value);
@@ -168,7 +173,8 @@ void print_alarms(std::span<const Alarm> alarms) {
   }
 }
 
-void print_readable(const ClusterStatus& status, const Config& config, const Edits& edits) {
+void print_readable(const ClusterStatus& status, const Config& config, const Edits& edits,
+                    const Residents& residents) {
   print_run(log_state(status));
   print_row("Data taking", find_recording(status, config).text);
   if (status.leader) {
@@ -211,6 +217,13 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
   if (!status.retired.empty()) {
     print_row("Retired", fmt::to_string(fmt::join(names_of(status.retired, config), ", ")));
   }
+  if (const LogState* state = log_state(status); !residents.empty()) {
+    print_row("Version", describe_versions(residents) +
+                             (state != nullptr ? fmt::format("; format {}", state->version) : ""));
+  }
+  if (const std::optional<std::string> stale = describe_stale(config, residents)) {
+    print_row("Stale", *stale);
+  }
   if (edits) {
     print_row("Configuration", *edits);
   }
@@ -221,7 +234,8 @@ Result<> show_status(const Config& config, const std::filesystem::path& file, bo
   const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
   PLUCK_TRY(status);
   (json ? print_json : print_readable)(*status, config,
-                                       describe_edits(config, file, status->leader.has_value()));
+                                       describe_edits(config, file, status->leader.has_value()),
+                                       residents_of(config, *status, file));
   if (std::ranges::none_of(status->reports, &std::optional<Report>::has_value)) {
     return status->refusal ? tl::unexpected(*status->refusal)
                            : failure("no node answers; is the cluster up? `pluck up` starts it");

@@ -1,18 +1,19 @@
 // pluck trust
-#include "cli/command_line.h"
+#include "cli/read_options.h"
 #include "client/link_trust.h"
 #include "logbook/logbook_calls.h"
 
 namespace pluck {
 namespace {
 
-Result<> trust(const Config& config, const std::vector<uint32_t>& links) {
-  for (const uint32_t link : links) {
-    if (link >= config.detector.links()) {
-      return bad_input("there is no link {}; the last is {}", link, config.detector.links() - 1);
-    }
+Result<> trust(const Config& config, const RangeSet<uint32_t>& links) {
+  if (const uint32_t last = links.ranges.back().end - 1; last >= config.detector.links()) {
+    return bad_input("there is no link {}; the last is {}", last, config.detector.links() - 1);
   }
-  for (const uint32_t link : links) {
+  for (uint32_t link = 0; link < config.detector.links(); ++link) {
+    if (!links.contains(link)) {
+      continue;
+    }
     const Result<std::optional<Duration>> lead = trust_link(config, LinkId{link});
     PLUCK_TRY(lead);
     if (*lead) {
@@ -31,13 +32,12 @@ Result<> trust(const Config& config, const std::vector<uint32_t>& links) {
 }
 
 void describe(CommandLine& line) {
-  auto links = std::make_shared<std::vector<uint32_t>>();
+  auto links = std::make_shared<RangeSet<uint32_t>>();
   CLI::App& command = line.add("trust", "Believe the present time of a link whose samples are dropped for it",
                                [links](const Config& config) { return trust(config, *links); });
-  add_integer<uint32_t>(command, "--link", "This link; may be repeated",
-                        [links](uint32_t link) { links->push_back(link); })
+  add_ranges(command, "--link", "These links, such as 4-7,12; may be repeated", UINT32_MAX,
+             [links](Range<uint32_t> more) { links->add(more); })
       ->type_name("L")
-      ->trigger_on_parse()
       ->required();
 }
 

@@ -3,15 +3,18 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 
 #include "cli/command_line.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
+#include "core/wording.h"
 #include "launch/copy_keeping.h"
 #include "launch/down.h"
 #include "launch/process.h"
+#include "launch/successor.h"
 #include "launch/systemd.h"
 
 namespace pluck {
@@ -21,6 +24,8 @@ struct UpOptions {
   bool detach = false;
   bool no_restart = false;
   bool attached = false;
+  bool resumes =
+      false;  ///< It takes the place of a `pluck up` in the foreground, or with `detach` only could.
   double timeout_s = seconds(default_start_limit);
 };
 
@@ -30,6 +35,19 @@ void announce(const Host& host) {
   fmt::print(stderr, "{} {} in {}\n`pluck monitor` prints the web page's address.\n", count,
              count == 1 ? "node is ready. Its log is" : "nodes are ready. Their logs are",
              log_dir(host.config()).native());
+  if (const size_t stale = count_nodes_of_other_program(host); stale > 0) {
+    fmt::print(stderr, "The supervisor has another version than {}. `pluck restart --here` changes that.\n",
+               counted(stale, "node"));
+  }
+}
+
+bool succeeds(const std::vector<std::string>& command) {
+  const Result<pid_t> pid = spawn(command, "/dev/null");
+  if (pid && !wait_until([&] { return has_ended(*pid); }, 10s)) {
+    kill(*pid, SIGKILL);
+  }
+  int status = 0;
+  return pid && waitpid(*pid, &status, 0) == *pid && status == 0;
 }
 
 /// `pluck up` in the foreground. A service manager ends all the nodes when it exits, so it outlasts its
@@ -60,7 +78,12 @@ class Foreground {
     }
     // Also if some nodes are not ready: systemd would stop the others, which `pluck retire` needs.
     notify_systemd();
-    while (!is_over({.tv_sec = 1})) {
+    return keep_watch();
+  }
+
+  /// It starts a supervisor whenever there is none.
+  Result<> keep_watch() {
+    for (timespec wait{}; !is_over(wait); wait.tv_sec = 1) {
     }
     if (!is_asked_to_stop_) {
       return {};
@@ -80,12 +103,40 @@ class Foreground {
     const int signal = sigtimedwait(&signals_, nullptr, &wait);
     is_asked_to_stop_ = is_asked_to_stop_ || (signal > 0 && signal != SIGCHLD);
     if (!is_asked_to_stop_ && !is_down_ && has_ended(supervisor_)) {
-      if (int status = 0; waitpid(supervisor_, &status, WNOHANG) == supervisor_ && status != 0) {
+      if (int status = 0;
+          supervisor_ > 0 && waitpid(supervisor_, &status, WNOHANG) == supervisor_ && status != 0) {
         spdlog::warn("the supervisor {}", describe_exit(status));
       }
+      become_installed_program();
       replace_supervisor().map_error([](const Error& error) { spdlog::error("{}", error.message); });
     }
     return is_asked_to_stop_ || is_down_;
+  }
+
+  /// Only once that has shown that it can go on from here, since its failure would end every node.
+  void become_installed_program() const {
+    std::vector<std::string> command{launcher_.program,
+                                     "up",
+                                     "--resume",
+                                     "--host",
+                                     host_.name(),
+                                     "-c",
+                                     std::filesystem::absolute(launcher_.config_file)};
+    if (!launcher_.restart) {
+      command.emplace_back("--no-restart");
+    }
+    std::vector<std::string> trial = command;
+    trial.emplace_back("--detach");
+    if (!runs_other_than(getpid(), launcher_.program) || !succeeds(trial)) {
+      return;
+    }
+    spdlog::info("{} has been replaced; going on as that version", launcher_.program.native());
+    if (sigismember(&signals_, SIGHUP) == 1) {
+      std::signal(SIGHUP, SIG_DFL);
+    }
+    std::vector<char*> arguments(command.size() + 1);
+    std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+    execv(arguments.front(), arguments.data());
   }
 
   /// It first waits for the `pluck down` that may have ended it.
@@ -124,6 +175,12 @@ void warn_of_edits(const Config& config, const std::filesystem::path& file) {
 Result<> bring_up(const Config& found, const std::string& host_name, const Launcher& launcher,
                   const UpOptions& options) {
   const Duration limit = from_seconds(options.timeout_s);
+  const Result<Host> present = Host::find(found, host_name);
+  if (options.resumes) {
+    PLUCK_TRY(present);
+    return options.detach ? Result<>() : Foreground(*present, launcher).keep_watch();
+  }
+  PLUCK_TRY(present ? renew_attached_supervisor(*present, launcher) : Result<>());
   Result<Start> start = begin_start(found.dir, launcher.config_file, limit);
   PLUCK_TRY(start);
   warn_of_edits(start->config, launcher.config_file);
@@ -150,6 +207,7 @@ void describe_up(CommandLine& line) {
   });
   up.add_flag("-d,--detach", options->detach, "Return once they are ready, and leave them running");
   up.add_flag("--no-restart", options->no_restart, "Leave dead nodes dead");
+  up.add_flag("--resume", options->resumes)->group("");
   up.add_option("--timeout", options->timeout_s, "Seconds to wait for them to be ready")
       ->check(within(0, 1e6))
       ->capture_default_str();

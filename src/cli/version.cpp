@@ -8,4 +8,8 @@ const char* program_version() {
   return "pluck " PLUCK_VERSION;
 }
 
+const char* release_and_commit() {
+  return PLUCK_VERSION;
+}
+
 }  // namespace pluck

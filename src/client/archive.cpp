@@ -7,7 +7,6 @@
 #include "archive/folder_worker.h"
 #include "archive/path_facts.h"
 #include "client/archived_summary.h"
-#include "config/parse.h"
 #include "core/standard_streams.h"
 #include "recall/bad_blocks.h"
 #include "records/dates.h"
@@ -19,17 +18,6 @@ namespace fs = std::filesystem;
 
 /// Later calls wait for as long as it takes, as for a tape, since they can be abandoned.
 constexpr Duration patience_at_opening = 30s;
-
-std::optional<Duration> clock_offset_of(const RunCandidate& candidate) {
-  for (const FoundVolume& volume : candidate.volumes) {
-    if (volume.manifest && volume.manifest->configuration) {
-      if (const Result<Duration> offset = clock_offset_in(*volume.manifest->configuration)) {
-        return *offset;
-      }
-    }
-  }
-  return std::nullopt;
-}
 
 std::string describe_all(const FolderSearch& search) {
   std::string text;
@@ -232,7 +220,10 @@ Result<RunInfo> Archive::find_run(RunNumber run) {
   }
   RunInfo info = newest->run;
   info.released = info.released && !has_any_samples(archive.volumes->take_stock());
+  const std::optional<Duration> own_offset = clock_offset_of(candidates.front());
+  info.clock_offset = own_offset ? *own_offset : clock_offset().value_or(0s);
   PLUCK_TRY(find_head(*newest, info, archive));
+  info.later_losses.are_manifests_unread = !info.released;
   archive.stands_alone = true;
   archive.stopped_at = newest->stopped_at;
   info.archive = std::make_shared<InArchive>(std::move(archive));

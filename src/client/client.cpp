@@ -5,6 +5,7 @@
 #include "client/lockout.h"
 #include "client/run_list.h"
 #include "core/standard_streams.h"
+#include "log/clock_offsets.h"
 #include "log/freed_pages.h"
 #include "log/reserve.h"
 #include "log/run_comment.h"
@@ -421,6 +422,7 @@ Result<RunInfo> Client::find_run(RunNumber run) {
   RunInfo& found = **answer;
   found.is_cut_short = now->state.cut_short.contains(run);
   found.archive = archive;
+  found.clock_offset = clock_offset_of(now->state, run).value_or(config_.links.clock_offset);
   found.latest_archive = run_blobs().at(run).latest_archive();
   warn_if_cut_short(found);
   return std::move(found);

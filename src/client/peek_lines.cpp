@@ -166,7 +166,7 @@ std::optional<std::string> PeekLines::unfitness_of(uint32_t readout, Instant now
     }
     return fmt::format(
         "{} speaks format {}, which has no peeks: upgrade Pluck on every host, set `format = {}` in "
-        "[cluster], run `pluck apply`, and restart the cluster (docs/operate/deployment.md#upgrading)",
+        "[cluster], and run `pluck apply` (docs/operate/changes.md#raise-the-format)",
         node.name, version, AskPeek::added_in);
   }
   const bool has_lasted = line.silence.has_lasted(believe_objections_after, now) || now < line.down_until;

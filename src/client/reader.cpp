@@ -2,13 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/known_losses.h"
+#include "recall/run_place.h"
 #include "records/dump_gap_search.h"
+#include "records/later_losses.h"
 
 namespace pluck {
 namespace {
 
 /// So that the network is served now and then, and storage nodes are not taken for slow.
 constexpr size_t records_at_once = 4096;
+/// A follower reads many times a second, and a silent monitor holds up each question.
+constexpr Duration ask_monitor_every = 10s;
+
+RangeSet<uint64_t> damaged_by_manifests(const RunPlace& volumes) {
+  RangeSet<uint64_t> damaged;
+  const RunVolumes stock = volumes.take_stock();
+  const FoundVolume* last = nullptr;
+  for (const RunVolumes::File& file : stock.files()) {
+    if (std::exchange(last, file.volume) != file.volume) {
+      damaged.add(file.volume->manifest->losses.damaged);
+    }
+  }
+  return damaged;
+}
 
 }  // namespace
 
@@ -47,12 +64,35 @@ void Reader::warn_once(const std::string& text) {
   }
 }
 
+Result<RunInfo> Reader::with_all_suspects(RunInfo run) {
+  LaterLosses& later = run.later_losses;
+  if (std::exchange(later.are_manifests_unread, false) && run.archive &&
+      !run.archive->volumes->folders.empty()) {
+    if (in_manifests_.first != run.archive) {
+      in_manifests_ = {run.archive, damaged_by_manifests(*run.archive->volumes)};
+    }
+    later.suspects.add(in_manifests_.second);
+  }
+  if (std::exchange(later.is_monitor_unasked, false)) {
+    if (!from_monitor_ || std::chrono::steady_clock::now() >= from_monitor_->first + ask_monitor_every) {
+      const Result<std::optional<std::string>> known = find_known_losses(*this);
+      PLUCK_TRY(known);
+      from_monitor_ = {std::chrono::steady_clock::now(), known->has_value()};
+    }
+    // Its alarm names no records.
+    later.suspects.add({1, from_monitor_->second ? max_trigger_number + 1 : 1});
+  }
+  return run;
+}
+
 Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
                               const std::function<Result<>(Record&&)>& visit, Losses* losses) {
-  RecordScan scan(blobs_of(run), run, std::move(query));
+  const Result<RunInfo> known = query.as_saved ? run : with_all_suspects(run);
+  PLUCK_TRY(known);
+  CheckedScan scan(blobs_of(run), *known, query);
   const auto note_losses = [&] {
     if (losses != nullptr) {
-      losses->add(scan.take_losses());
+      losses->add(scan.entries().take_losses());
     }
   };
   Result<> result;
@@ -62,6 +102,7 @@ Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
     for (std::optional<Record> record; result && visited < records_at_once && (record = scan.next());
          ++visited) {
       note_losses();
+      record->is_suspect = record->is_suspect && !query.as_saved;
       if (losses == nullptr && has_all_gaps) {
         has_all_gaps = check_has_all_gaps(run, *record);
       }
@@ -74,13 +115,20 @@ Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
   });
   note_losses();
   PLUCK_TRY(result);
-  PLUCK_TRY(scan.status());
+  if (scan.error()) {
+    return tl::unexpected(*scan.error());
+  }
+  PLUCK_TRY(scan.has_missed_packs() ? check_still_stored(run) : Result<>());
+  PLUCK_TRY(scan.entries().status());
   return has_all_gaps;
 }
 
 Result<> Reader::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses) {
   PLUCK_TRY(check_not_released(run));
-  RecordScan scan(blobs_of(run), run, std::move(query));
+  // A sink that has every dump surveyed needs no suspects.
+  const Result<RunInfo> known = sink.largest_survey() == UINT64_MAX ? run : with_all_suspects(run);
+  PLUCK_TRY(known);
+  RecordScan scan(blobs_of(run), *known, std::move(query));
   const std::unique_ptr<SampleReader> reader = SampleReader::create(blobs_of(run), run.settings.detector);
   const Result<> delivered = deliver_all(*reader, sink, [&] {
     for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {

@@ -39,12 +39,15 @@ class Reader {
 
   /// An error from `visit` stops the reading, and is returned. If part of the answer is lost, these two give
   /// all the rest and then an error of the kind `lost`, unless there are `losses` to add it to.
+  /// The first lists what a record is known to have lost since it was saved as gaps, and that is no error.
   Result<> read_records(const RunInfo& run, RecordQuery query, const std::function<Result<>(Record&&)>& visit,
                         Losses* losses = nullptr);
   Result<> read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses = nullptr);
   /// The pages from `from` on that may hold something wanted, oldest first.
   Result<> read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
                       const std::function<void(const Page&, const PageBody&)>& visit, OnHole on_hole = {});
+  /// The run with the suspects that the log's head does not name. It may take a second, or read manifests.
+  Result<RunInfo> with_all_suspects(RunInfo run);
   /// For a reader that has missed packs, which a release during the reading would explain too.
   virtual Result<> check_still_stored(const RunInfo& /*run*/) { return {}; }
 
@@ -81,6 +84,9 @@ class Reader {
   std::set<std::string> warnings_;
   FolderThreads folders_;
   std::map<RunNumber, RunBlobs> run_blobs_;
+  /// The last answers that with_all_suspects() has got.
+  std::pair<std::shared_ptr<const InArchive>, RangeSet<uint64_t>> in_manifests_;
+  std::optional<std::pair<Instant, bool>> from_monitor_;
 };
 
 }  // namespace pluck

@@ -5,6 +5,7 @@
 
 #include "client/archived_summary.h"
 #include "log/archive_places.h"
+#include "log/clock_offsets.h"
 #include "log/freed_pages.h"
 #include "log/volumes.h"
 #include "recall/run_volumes.h"
@@ -149,6 +150,7 @@ class RunLister {
     if (Run* run = find(state.run); run != nullptr && run->next_start == page.header.number + 1) {
       run->summary.saved = state.counts.saved;
       run->summary.incomplete = state.counts.incomplete;
+      run->summary.bytes = state.counts.bytes_fetched;
     }
     for (const Saved& saved : body.saved) {
       Run* run = run_of(saved.trigger) < state.run ? find(run_of(saved.trigger)) : nullptr;
@@ -257,6 +259,7 @@ class RunLister {
     const LogState& state = head_.state;
     const RunPhase phase = phase_of(summary.run);
     summary.phase = phase;
+    summary.clock_offset = clock_offset_of(state, summary.run);
     summary.samples = is_released(state, summary.run)           ? released
                       : has_gone_to_archive(state, summary.run) ? archived
                                                                 : stored;

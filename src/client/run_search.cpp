@@ -75,6 +75,26 @@ RangeSet<RunNumber> ruled_out_before(Reader& reader, RunNumber number, const Rec
   return runs;
 }
 
+/// Lets through all that the query does under any of these runs' clock offsets.
+RecordQuery for_all_offsets(const RecordQuery& query, std::span<const RunSummary> runs) {
+  RecordQuery wide = query;
+  const auto widen = [](TimeRange& range, TimeRange other) {
+    range = {std::min(range.begin, other.begin), std::max(range.end, other.end)};
+  };
+  std::set<Duration> offsets;
+  for (const RunSummary& run : runs) {
+    offsets.insert(run.clock_offset.value_or(query.dates.clock_offset));
+  }
+  for (const Duration offset : offsets) {
+    const RecordQuery own = query.with_clock_offset(offset);
+    if (wide.time && own.time) {
+      widen(*wide.time, *own.time);
+    }
+    widen(wide.excerpt.between, own.excerpt.between);
+  }
+  return wide;
+}
+
 bool may_have_match(const RunSummary& run, const RecordQuery& query) {
   RangeSet<DetectorTime> windows;
   windows.add(run.windows.value_or(Excerpt::all_time));
@@ -108,6 +128,7 @@ bool may_have_lost_match(const RunSummary& run, std::span<const RunSummary> all,
 /// Also if the run cannot be read well enough to tell.
 bool has_match(Reader& reader, RunNumber number, RecordQuery query) {
   query.with_packs = false;
+  query.as_saved = query.as_saved || !query.incomplete;
   const bool counts_unsaved = query.unsaved != RecordQuery::Unsaved::skip;
   query.unsaved = counts_unsaved ? RecordQuery::Unsaved::include : query.unsaved;
   // Whether a record is complete shows only once it is saved.
@@ -133,32 +154,33 @@ RangeSet<RunNumber> runs_between(Reader& reader, RunNumber earlier, RunNumber la
 Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery& query) {
   const Result<std::vector<RunSummary>> all = reader.runs();
   PLUCK_TRY(all);
+  const RecordQuery wide = for_all_offsets(query, *all);
   RangeSet<RunNumber> stored;
   for (const RunSummary& run : *all) {
     if (run.samples == RunSummary::Samples::stored) {
       stored.add({run.run, run.run + 1});
     }
   }
-  Result<RangeSet<RunNumber>> ruled_out = rule_out(reader, std::move(stored), query);
+  Result<RangeSet<RunNumber>> ruled_out = rule_out(reader, std::move(stored), wide);
   PLUCK_TRY(ruled_out);
   for (RangeSet<RunNumber> away; const RunSummary& run : *all) {
     if (!run.started_at && run.samples == RunSummary::Samples::archived && run.origin.empty()) {
       away.add({run.run, run.run + 1});
     } else if (!away.empty()) {
-      ruled_out->add(std::exchange(away, {}) & ruled_out_before(reader, run.run, query));
+      ruled_out->add(std::exchange(away, {}) & ruled_out_before(reader, run.run, wide));
     }
   }
   std::set<RunNumber> runs;
   for (RunNumber earlier; const RunSummary& run : *all) {
     RangeSet<RunNumber> absent = runs_between(reader, std::exchange(earlier, run.run), run.run);
-    absent = absent.empty() ? absent : absent - ruled_out_before(reader, run.run, query);
+    absent = absent.empty() ? absent : absent - ruled_out_before(reader, run.run, wide);
     for (const auto [first, end] : absent.ranges) {
       for (RunNumber each = first; each < end; ++each) {
         runs.insert(each);
       }
     }
-    if (may_gain_match(run, query) || may_have_lost_match(run, *all, query) ||
-        (!ruled_out->contains(run.run) && may_have_match(run, query) && has_match(reader, run.run, query))) {
+    if (may_gain_match(run, wide) || may_have_lost_match(run, *all, wide) ||
+        (!ruled_out->contains(run.run) && may_have_match(run, wide) && has_match(reader, run.run, query))) {
       runs.insert(run.run);
     }
   }

@@ -1,5 +1,7 @@
 #include "client/run_watch.h"
 
+#include "records/later_losses.h"
+
 namespace pluck {
 
 RunWatch::RunWatch(Reader& reader, RunInfo run)
@@ -36,6 +38,9 @@ Result<> RunWatch::refresh() {
   run_.head_place = head->place;
   run_.released = run_.released || (!run_.stands_alone() && is_released(head->state, run_.number));
   run_.open_dumps = run_.stands_alone() ? RangeSet<uint64_t>() : open_dumps_of(head->state, run_.number);
+  if (!run_.stands_alone()) {
+    run_.later_losses = later_losses_of(*head, run_.number);
+  }
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());
   // A head without a place calls every run stopped, whether or not it was.
@@ -76,7 +81,8 @@ Result<Losses> RunWatch::lost_tail(uint64_t from, const RangeSet<uint64_t>& amon
   }
   const RecordQuery rest{.numbers = {{{from, max_trigger_number + 1}}},
                          .unsaved = RecordQuery::Unsaved::include,
-                         .with_packs = false};
+                         .with_packs = false,
+                         .as_saved = true};
   const auto pass = [&](const Record& record) {
     from = record.number() + 1;
     return Result<>();

@@ -16,7 +16,10 @@ void await_turn_to_ask(Reader& reader, Instant& ask_at) {
 }
 
 SavingOrder::SavingOrder(Reader& reader, RunWatch watch, RecordQuery query)
-    : reader_(reader), watch_(std::move(watch)), query_(std::move(query)), next_page_(run().first_page) {}
+    : reader_(reader),
+      watch_(std::move(watch)),
+      query_(query.with_clock_offset(run().clock_offset)),
+      next_page_(run().first_page) {}
 
 void SavingOrder::skip_to(const Head& head) {
   const LogState& state = head.state;

@@ -24,6 +24,7 @@ Result<TriggerAccount> account_for_the_rest(Reader& reader, const RunWatch& watc
   query = without(query, settled);
   query.unsaved = RecordQuery::Unsaved::include;
   query.with_packs = false;
+  query.as_saved = true;
   TriggerAccount account;
   RangeSet<uint64_t> seen;
   RangeSet<uint64_t> lost;

@@ -1,7 +1,9 @@
 #include "config/host_copy.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -48,10 +50,6 @@ struct Envelope {
   Checksum sum{};
   Bytes contents;
 };
-
-fs::path copy_path(const fs::path& dir, const fs::path& file) {
-  return copies_dir(dir) / file.filename().concat(in_force_suffix);
-}
 
 /// It is empty, so it needs no room on the disk.
 fs::path kept_run_note(const fs::path& dir) {
@@ -178,23 +176,26 @@ bool revive(const fs::path& copy, const ConfigSource& source) {
 /// Several hosts may share a machine and a folder.
 Result<> with_copies_locked(const fs::path& dir, absl::FunctionRef<Result<>()> work) {
   const fs::path file = copies_dir(dir) / "lock";
+  int lock = open_private_lock(file);
   // Without inodes it cannot be made, and the host must still go down and come up.
-  const bool is_made = close(open_private_lock(file)) == 0;
-  Result<> result;
-  PLUCK_TRY(with_file(is_made ? file : copies_dir(dir), "lock", [&](int lock) {
-    if (flock(lock, LOCK_EX) != 0) {
-      return false;
-    }
-    result = work();
-    return true;
-  }));
-  return result;
+  if (lock < 0) {
+    lock = open(copies_dir(dir).c_str(), O_RDONLY | O_CLOEXEC);
+  }
+  const absl::Cleanup unlock = [lock] { close(lock); };
+  if (lock < 0 || flock(lock, LOCK_EX) != 0) {
+    return failure("cannot lock {}: {}", file.native(), std::strerror(errno));
+  }
+  return work();
 }
 
 }  // namespace
 
 fs::path copies_dir(const fs::path& dir) {
   return dir / "in-force";
+}
+
+fs::path copy_path(const fs::path& dir, const fs::path& file) {
+  return copies_dir(dir) / file.filename().concat(in_force_suffix);
 }
 
 uint64_t folder_number(const fs::path& dir) {

@@ -29,6 +29,8 @@ struct CopyOrigin {
 };
 
 std::filesystem::path copies_dir(const std::filesystem::path& dir);
+/// Where the file's copy lies while it is in force.
+std::filesystem::path copy_path(const std::filesystem::path& dir, const std::filesystem::path& file);
 /// The inode of copies_dir(), which a move within its disk keeps and `cp` does not. 0 if there is none.
 uint64_t folder_number(const std::filesystem::path& dir);
 Checksum machine_identity();

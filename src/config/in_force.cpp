@@ -5,6 +5,7 @@
 
 #include "config/copied_folder.h"
 #include "config/inquiry.h"
+#include "config/live_keys.h"
 #include "config/load.h"
 #include "config/parse.h"
 #include "core/wording.h"
@@ -106,11 +107,22 @@ bool must_follow(const Config& own, const KnownConfiguration& known) {
   return (known.is_logged || knows_better) && known.shape != shape_of(own);
 }
 
-bool takes_a_restart(const Config& in_force, const ConfigSource& proposed, const fs::path& file) {
-  const Result<ParsedConfig> present = parse_values(in_force.source, file, in_force.dir);
-  const Result<ParsedConfig> next = parse_values(proposed, file, in_force.dir);
-  return present && next &&
-         !std::ranges::all_of(compare(present->values, next->values), &Difference::is_live);
+/// Accepted triggers and dumps have been promised room within the quota.
+bool Difference::is_live() const {
+  const auto bytes_of = [](const std::string& quota) {
+    return quota == "0" ? UINT64_MAX : std::stoull(quota);
+  };
+  return key == quota_key ? bytes_of(proposed) > bytes_of(in_force) : is_live_key(key);
+}
+
+bool have_one_plan(const Config& left, const Config& right, const fs::path& file) {
+  if (checksum_of(left.source) == checksum_of(right.source)) {
+    return true;
+  }
+  const Result<ParsedConfig> one = parse_values(left.source, file, left.dir);
+  const Result<ParsedConfig> other = parse_values(right.source, file, left.dir);
+  return one && other && shape_of(left) == shape_of(right) &&
+         std::ranges::all_of(compare(one->values, other->values), is_live_key, &Difference::key);
 }
 
 Result<Proposal> read_proposal(const Config& in_force, const fs::path& file) {

@@ -39,12 +39,12 @@ struct Difference {
   std::string proposed;
 
   /// Whether `pluck apply` can take it into use while the cluster runs.
-  bool is_live() const { return key.starts_with("selection.") || is_format(); }
-  bool is_format() const { return key == "cluster.format"; }
+  bool is_live() const;
+  bool is_selection() const { return key.starts_with("selection."); }
 };
 
-/// Whether the two differ in more than `pluck apply` can change.
-bool takes_a_restart(const Config& in_force, const ConfigSource& proposed, const std::filesystem::path& file);
+/// Whether nodes of the two work together, so that a host can go from one to the other in a run (C3).
+bool have_one_plan(const Config& left, const Config& right, const std::filesystem::path& file);
 
 /// The file as it is now, beside a configuration in force.
 struct Proposal {

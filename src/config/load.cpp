@@ -7,6 +7,7 @@
 #include <limits>
 #include <ranges>
 
+#include "config/hit_settings.h"
 #include "config/limits.h"
 #include "config/parse.h"
 #include "config/placement.h"
@@ -236,6 +237,7 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   read_selection(root.section("selection"), config);
   read_admission(root.section("admission"), config);
   read_archive(root, config);
+  read_hits(root, config);
   const Placement placement(root, cluster, config);
   document.refuse_unknown_keys();
   PLUCK_TRY(document.verdict());
@@ -245,6 +247,8 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   config.source = {source.text, placement.places(source.places)};
   PLUCK_TRY(document.verdict());
   config.nodes = placement.nodes(config.source.places);
+  add_finders(root, config);
+  PLUCK_TRY(document.verdict());
 
   KeyValues values = document.values();
   values["cluster.dir"] = config.dir;

@@ -86,6 +86,10 @@ base_port = {base_port}
 # [archive]
 # dirs = ["/mnt/first/archive", "/mnt/second/archive"]
 
+# Searches every sample for hits, which are so many counts from their pedestal. See docs/operate/hits.md.
+# [hits]
+# threshold = 60
+
 [links]
 # "udp" has the link nodes receive real links' packets. See docs/operate/links.md.
 # source = "simulated"

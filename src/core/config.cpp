@@ -15,14 +15,18 @@ uint32_t deal(LinkId link, const Geometry& detector, LinkLayout layout, uint64_t
 }
 
 std::string_view name_of(Role role) {
-  constexpr std::array names{"link",    "readout", "trigger", "etcd",
-                             "builder", "storage", "monitor", "archiver"};
+  constexpr std::array names{"link",    "readout", "trigger",  "etcd",  "builder",
+                             "storage", "monitor", "archiver", "finder"};
   return names.at(static_cast<size_t>(role));
 }
 
 std::span<const Node> Config::nodes_of(Role role) const {
   const auto found = std::ranges::equal_range(nodes, role, {}, &Node::role);
   return {found.begin(), found.end()};
+}
+
+std::span<const Node> Config::planned_nodes() const {
+  return std::span(nodes).first(nodes.size() - nodes_of(Role::finder).size());
 }
 
 std::optional<NodeId> Config::find_node(std::string_view name) const {

@@ -13,7 +13,8 @@
 
 namespace pluck {
 
-enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor, archiver };
+enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor, archiver, finder };
+/// Finders have no NodePlace, so their role is never stored or sent.
 constexpr Role last_of(Role /*type*/) {
   return Role::archiver;
 }
@@ -154,6 +155,23 @@ struct ArchiveSettings {
   bool is_on() const { return !dirs.empty(); }
 };
 
+struct LinkChannel {
+  LinkId link;
+  uint32_t channel = 0;
+
+  friend auto operator<=>(const LinkChannel&, const LinkChannel&) = default;
+};
+
+/// What the finders look for.
+struct HitSettings {
+  /// A sample that is further than this from its channel's pedestal is part of a hit. 0 if no finders run.
+  uint32_t threshold = 0;
+  uint32_t max_rate_hz = 0;         ///< A channel with more hits screams, and is masked.
+  std::vector<LinkChannel> masked;  ///< Whatever they do. Ascending.
+
+  bool is_on() const { return threshold != 0; }
+};
+
 struct Config {
   Geometry detector;
   /// At least this much of each link is always readable.
@@ -185,6 +203,7 @@ struct Config {
   Simulation simulation;
   LinkSettings links;
   ArchiveSettings archive;
+  HitSettings hits;
   /// Grouped by role, in the order of Role, and by index within a role.
   std::vector<Node> nodes;
   ConfigSource source;
@@ -199,6 +218,8 @@ struct Config {
 
   const Node& node(NodeId id) const { return nodes.at(id.value); }
   std::span<const Node> nodes_of(Role role) const;
+  /// Those that all hosts must agree on: all but the finders, which come and go with a setting.
+  std::span<const Node> planned_nodes() const;
   std::optional<NodeId> find_node(std::string_view name) const;
 
   /// The index of the readout node that serves a link.

@@ -50,7 +50,12 @@ Result<> make_private_folder(const fs::path& folder) {
 
 int open_private_lock(const fs::path& file) {
   constexpr mode_t own = S_IRUSR | S_IWUSR;
-  const int lock = ::open(file.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, own);
+  constexpr int flags = O_CREAT | O_NOFOLLOW | O_CLOEXEC;
+  // NFS grants an exclusive lock only to a writer. Other file systems also lock a file that may only be read.
+  int lock = ::open(file.c_str(), O_RDWR | flags, own);
+  if (lock < 0) {
+    lock = ::open(file.c_str(), O_RDONLY | flags, own);
+  }
   if (struct stat status{}; ::fstat(lock, &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     ::fchmod(lock, own);
   }

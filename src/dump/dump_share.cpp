@@ -224,9 +224,13 @@ bool DumpShare::is_own(Range<BlobId> blobs) const {
 }
 
 /// Only the blobs' names tell, since these rings may have had the same times.
-bool DumpShare::is_of_earlier_rings(const Head& found) const {
-  return terms_.has_rings && search_->is_first && !is_own(only(found.blob.id)) &&
+bool DumpShare::is_of_others(const Head& found) const {
+  return search_->is_first && !is_own(only(found.blob.id)) &&
          !std::ranges::all_of(found.manifest.blobs.ranges, std::bind_front(&DumpShare::is_own, this));
+}
+
+bool DumpShare::is_of_earlier_rings(const Head& found) const {
+  return terms_.has_rings && is_of_others(found);
 }
 
 void DumpShare::join(const Head& found) {
@@ -237,6 +241,9 @@ void DumpShare::join(const Head& found) {
     return;
   }
   search_->joined.insert(found.blob.id);
+  if (is_of_others(found)) {
+    note_splice(found);
+  }
   if (is_earlier) {
     note_spent(found.manifest);
     for (const LinkStretch& stretch : found.manifest.covered) {
@@ -244,6 +251,21 @@ void DumpShare::join(const Head& found) {
     }
     store_marks();
   }
+}
+
+/// A writer that finds an earlier one's chain goes on from it, and stores the marks. So two chains with no
+/// blob in common, and with the same samples, are of a clock's two passes, unless both writers were on one
+/// memory.
+void DumpShare::note_splice(const Head& found) {
+  const SamplesByLink covered(found.manifest.covered);
+  for (const auto& [blobs, samples] : search_->of_others) {
+    if (!blobs.overlaps(found.manifest.blobs)) {
+      for (const LinkStretch& stretch : (covered - (covered - samples)).stretches()) {
+        spliced_.add(stretch);
+      }
+    }
+  }
+  search_->of_others.emplace_back(found.manifest.blobs, covered).first.add(only(found.blob.id));
 }
 
 /// Earlier rings may have written while no leader heard of it.
@@ -373,13 +395,13 @@ void DumpShare::walk() {
   }
 }
 
-/// The wanted times that both these rings and earlier ones have had, once that is known.
+/// The wanted times that two rings have had, once that is known.
 std::optional<SamplesByLink> DumpShare::had_twice() const {
   const std::optional<SampleSet> spent = tools_.source.spent_by_earlier_rings();
   if (!spent) {
     return std::nullopt;
   }
-  SamplesByLink twice;
+  SamplesByLink twice = spliced_;
   for (const auto& [link, wanted] : terms_.wanted.sets()) {
     for (const SampleSet used = tools_.source.ring_of(link).course().used;
          const SampleRange stretch : used.ranges) {
@@ -410,10 +432,10 @@ void DumpShare::store_marks() {
 
 /// A window with such times is not complete (R2).
 std::optional<ShareContents> DumpShare::marked_contents() const {
-  if (!contents_ || !terms_.has_rings) {
-    return contents_;
+  if (!contents_) {
+    return std::nullopt;
   }
-  const std::optional<SamplesByLink> twice = had_twice();
+  const std::optional<SamplesByLink> twice = terms_.has_rings ? had_twice() : spliced_;
   if (!twice) {
     return std::nullopt;
   }

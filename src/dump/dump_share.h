@@ -63,12 +63,15 @@ class DumpShare {
     std::map<LinkId, SampleIndex> oldest;  ///< In each buffer, when the terms last changed.
     std::set<BlobId> joined;
     SamplesByLink of_earlier_rings;  ///< What their heads cover, of those that are joined.
+    /// The blobs and the samples of each joined head that this memory's writers had no part in.
+    std::vector<std::pair<RangeSet<BlobId>, SamplesByLink>> of_others;
   };
 
   void note_writer();
   void review();
   void search();
   bool is_own(Range<BlobId> blobs) const;
+  bool is_of_others(const Head& found) const;
   bool is_of_earlier_rings(const Head& found) const;
   void join(const Head& found);
   SamplesByLink to_write() const;
@@ -81,6 +84,7 @@ class DumpShare {
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
   void list_contents();
+  void note_splice(const Head& found);
   void note_spent(const DumpManifest& found);
   std::optional<SamplesByLink> had_twice() const;
   void store_marks();
@@ -110,6 +114,7 @@ class DumpShare {
   Instant copied_at_;                      ///< When that last changed.
   std::optional<ShareContents> contents_;  ///< Of the head, under the present terms.
   ShareContents marks_;                    ///< Only the gaps that store_marks() has given this writer.
+  SamplesByLink spliced_;  ///< Two earlier writers have had them, and neither knew of the other.
 };
 
 }  // namespace pluck

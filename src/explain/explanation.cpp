@@ -3,7 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <map>
+#include <set>
 
+#include "core/wording.h"
 #include "format/link_trouble.h"
 #include "output/text.h"
 
@@ -12,6 +14,7 @@ namespace {
 
 /// Waits up to this long are ordinary.
 constexpr Duration notable_delay = 250ms;
+constexpr size_t max_named = 4;
 
 struct SelectionWords {
   const Accepted& accepted;
@@ -56,7 +59,10 @@ ReadoutSetup readout_setup(const TriggerTrace& trace, const RunSettings& setting
 class Explainer {
  public:
   Explainer(const TriggerTrace& trace, const RunSettings& settings, const Config& config)
-      : trace_(trace), settings_(settings), readout_(readout_setup(trace, settings, config)) {}
+      : trace_(trace),
+        settings_(settings),
+        config_(config),
+        readout_(readout_setup(trace, settings, config)) {}
 
   Explanation explain() const {
     const Accepted& accepted = trace_.record.accepted;
@@ -100,6 +106,25 @@ class Explainer {
     }
     const bool is_one = readouts.ranges.size() == 1 && readouts.ranges.front().size() == 1;
     return (is_one ? "readout-" : "readout nodes ") + list_ranges(readouts);
+  }
+
+  /// Those on the links' hosts, by today's configuration. Others may take their place.
+  std::string builders_for(const RangeSet<LinkId>& links) const {
+    const std::span<const Node> readouts = config_.nodes_of(Role::readout);
+    std::set<std::string_view> hosts;
+    for (const LinkRange range :
+         readouts.size() == readout_.nodes ? links.ranges : std::span<const LinkRange>()) {
+      for (LinkId link = range.begin; link < range.end && !readouts.empty(); ++link) {
+        hosts.insert(readouts[deal(link, settings_.detector, readout_.layout, readout_.nodes)].host);
+      }
+    }
+    std::vector<std::string> names;
+    for (const Node& builder : config_.nodes_of(Role::builder)) {
+      if (hosts.contains(builder.host)) {
+        names.push_back(builder.name);
+      }
+    }
+    return names.empty() ? "the builders" : fmt::format("the builders ({})", some_of(names, max_named));
   }
 
   RangeSet<LinkId> links_missing_for(GapReason reason) const {
@@ -167,9 +192,11 @@ class Explainer {
     for (const ModuleId module : trace_.record.accepted.modules) {
       links.add(settings_.detector.links_of(module));
     }
-    return {"slow_fetch",
-            fmt::format("it waited for {}, or else behind a backlog at builders or storage nodes.",
-                        readouts_of(links))};
+    return {
+        "slow_fetch",
+        fmt::format("its samples were slow to be fetched or stored. The log does not tell who held them up. "
+                    "They came from {}, through {}, to the storage nodes; `pluck history` has the alarms.",
+                    readouts_of(links), builders_for(links))};
   }
 
   std::vector<Loss> losses() const {
@@ -225,6 +252,7 @@ class Explainer {
 
   const TriggerTrace& trace_;
   const RunSettings& settings_;
+  const Config& config_;
   ReadoutSetup readout_;
 };
 

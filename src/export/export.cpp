@@ -389,12 +389,14 @@ class Exporter {
 
 }  // namespace
 
-Result<Exported> export_run(const Source& source, const ExportOptions& options) {
+Result<Exported> export_run(const Source& source, const ExportOptions& given) {
+  ExportOptions options = given;
   const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   const RunInfo& run = watch->run();
+  options.selection = given.selection.with_clock_offset(run.clock_offset);
   PLUCK_TRY(check_not_released(run));
   PLUCK_TRY(options.selection.check_fits(run));
   for (const ModuleId module : options.selection.modules) {

@@ -215,6 +215,7 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
     return Result<>();
   };
   Losses now;
+  query.as_saved = true;
   PLUCK_TRY((*client)->read_records(task.run, query, count, &now));
   if (has_dump && from < task.file.first_trigger) {
     return recount(task, task.file.first_trigger);

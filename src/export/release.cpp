@@ -6,6 +6,7 @@
 #include "export/last_look.h"
 #include "export/separate_copies.h"
 #include "export/workers.h"
+#include "log/damaged_volumes.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -32,7 +33,8 @@ Result<FileStates> states_of(const fs::path& folder, const Manifest& manifest) {
 
 /// Each file's own records are counted when it is compared.
 Result<> check_covers_run(Client& client, const RunInfo& run, const Copy& copy) {
-  RecordQuery rest{.numbers = {{{1, max_trigger_number + 1}}}, .unsaved = RecordQuery::Unsaved::include};
+  RecordQuery rest{
+      .numbers = {{{1, max_trigger_number + 1}}}, .unsaved = RecordQuery::Unsaved::include, .as_saved = true};
   for (const ExportFile& file : copy.manifest.files) {
     if (file.records > 0) {
       rest.numbers.remove({file.first_trigger, file.last_trigger + 1});
@@ -178,9 +180,18 @@ Result<> give_up_what_is_back(const Config& config, Client& client, const RunInf
   return {};
 }
 
+RangeSet<uint64_t> damaged_in(const Manifest& manifest) {
+  RangeSet<uint64_t> damaged;
+  for (const ExportFile& file : manifest.files) {
+    damaged.add(file.losses.damaged);
+  }
+  return damaged;
+}
+
 struct Checked {
   Progress progress;
   ClusterSigns last_look;
+  RangeSet<uint64_t> damaged;  ///< In both copies.
 };
 
 Result<Checked> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
@@ -218,7 +229,7 @@ Result<Checked> check_copies(const Config& config, const ReleaseOptions& options
   for (const Copy& copy : copies) {
     PLUCK_TRY(check_unchanged(copy));
   }
-  return Checked{*checked, *last_look};
+  return Checked{*checked, *last_look, damaged_in(copies[0].manifest) & damaged_in(copies[1].manifest)};
 }
 
 }  // namespace
@@ -254,7 +265,8 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
     PLUCK_TRY((*client)->command(ReleaseRun{.run = options.run,
                                             .verified_at = watch->run().position(),
                                             .last_look = checked->last_look,
-                                            .has_samples = is_wholly_archived(head->state, options.run)}));
+                                            .has_samples = is_wholly_archived(head->state, options.run),
+                                            .damaged = as_damaged(options.run, checked->damaged)}));
   }
   return ReleaseReport{.checked = checked->progress};
 }

@@ -41,6 +41,9 @@ struct VerifiedDumps {
   VolumeId volume;
   uint64_t records = 0;
   RangeSet<BlobId> lost_packs;
+
+  Since<6> version_6;
+  DamagedRecords damaged;  ///< Those with samples in the lost packs.
 };
 
 /// What both folders are known to have of a volume, with its supplements.
@@ -62,6 +65,9 @@ struct VerifiedVolume {
   Since<5> version_5;
   /// For the first volume of a run that has_unlisted_dumps(). It is set only if these are known to be all.
   std::optional<std::vector<VerifiedDumps>> unlisted;
+
+  Since<6> version_6;
+  DamagedRecords damaged;  ///< Those with samples in the lost packs.
 };
 
 struct ArchiveOutcome {

@@ -86,9 +86,13 @@ struct Part {
   /// Links that were asked for over an open connection, and got no reply. They are deferred, or given up.
   RangeSet<LinkId> unanswered;
 
+  Since<6> version_6;
+  Duration lag_time{};  ///< What it spent of `fetch_time` waiting for samples that were not in the rings yet.
+  Duration whole_time{};  ///< From its batch's arrival at the builder until that knew the outcome.
+
   /// For a part that a peer has reported, so that no sum of such times overflows.
   void limit_times() {
-    for (Duration* time : {&fetch_time, &store_time}) {
+    for (Duration* time : {&fetch_time, &store_time, &lag_time, &whole_time}) {
       *time = std::clamp<Duration>(*time, 0ns, 1h);
     }
   }

@@ -22,7 +22,7 @@ Checksum shape_of(const Config& config) {
   if (config.simulation.waveform) {
     put(config.simulation.waveform->checksum);
   }
-  for (const Node& node : config.nodes) {
+  for (const Node& node : config.planned_nodes()) {
     put(node.role, node.host, node.port);
     if (!node.rack.empty()) {
       put(node.rack);
@@ -33,7 +33,7 @@ Checksum shape_of(const Config& config) {
 
 Checksum addresses_of(const Config& config) {
   Encoder addresses(summed_version);
-  for (const Node& node : config.nodes) {
+  for (const Node& node : config.planned_nodes()) {
     addresses.put(node.address);
   }
   return checksum(addresses.view());

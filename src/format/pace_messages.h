@@ -8,10 +8,9 @@ namespace pluck {
 inline constexpr Duration longest_batch_interval = 10ms;
 
 /// Advice to leave so long between two Submits of this session. A message costs the leader as much as dozens
-/// of decisions. Clients of versions before 4 get none.
+/// of decisions.
 struct BatchPace {
   static constexpr MessageKind kind = 150;
-  static constexpr FormatVersion added_in = 4;
   Duration interval{};  ///< At most longest_batch_interval.
 };
 

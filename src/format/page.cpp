@@ -83,16 +83,17 @@ Result<PageBody> Page::body() const {
 
 bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
                           absl::FunctionRef<void(const Saved&)> on_saved) const {
-  static_assert(boost::pfr::tuple_size_v<PageBody> == 7);
   Decoder decoder(encoded_body.view(), header.format);
-  decoder.get_each<RunEvent>([](const RunEvent& /*event*/) {});
-  decoder.get_each<Accepted>(on_accepted);
-  decoder.get_each<PackRef>([](const PackRef& /*pack*/) {});
-  decoder.get_each<Saved>(on_saved);
-  if (header.format >= decltype(PageBody::version_2)::added_in) {
-    decoder.get_each<std::vector<uint32_t>>([](const std::vector<uint32_t>& /*list*/) {});
-    decoder.get_each<Interim>([](const Interim& /*interim*/) {});
-  }
+  const PageBody layout;
+  codec::for_each_field(layout, header.format, [&]<class Entry>(const std::vector<Entry>& /*field*/) {
+    if constexpr (std::same_as<Entry, Accepted>) {
+      decoder.get_each<Entry>(on_accepted);
+    } else if constexpr (std::same_as<Entry, Saved>) {
+      decoder.get_each<Entry>(on_saved);
+    } else {
+      decoder.get_each<Entry>([](const Entry& /*entry*/) {});
+    }
+  });
   return decoder.ok() && decoder.rest().empty();
 }
 

@@ -368,6 +368,12 @@ struct AbsentReadout {
   TriggerId dumps_written_off;  ///< As `written_off`, for dumps alone.
 };
 
+/// The `clock_offset_s` of this run and the later ones, up to the next such entry.
+struct RunsOffset {
+  RunNumber first_run;
+  Duration offset{};
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -434,6 +440,9 @@ struct LogState {
   /// A leader could not read the pages of these triggers, and may have given their hold to others. So those
   /// that have no record get none. It is emptied once `unsaved_from` says as much.
   RangeSet<TriggerId> abandoned;
+
+  Since<6> version_6;
+  std::vector<RunsOffset> clock_offsets;  ///< Ascending. The first also stands for all earlier runs.
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

@@ -45,6 +45,9 @@ struct Fetched {
   /// after a short wait.
   std::vector<std::optional<PieceContents>> pieces;
   std::vector<uint64_t> stored_sizes;  ///< One for each piece if they are compressed, as in StoredPiece.
+
+  Since<6> version_6;
+  Duration waited{};  ///< For the links to write the samples.
 };
 
 /// Ranges of samples on all the links of a module.

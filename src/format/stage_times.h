@@ -12,11 +12,14 @@ namespace pluck {
 
 /// Each batch counts once in each stage, with the fetch and the store of its slowest part.
 struct GroupStages {
-  CoarseHistogram queue;  ///< From its first trigger until it went to a builder.
+  CoarseHistogram queue;  ///< From its first trigger until it went to a builder, less the lag.
   CoarseHistogram
       relay;  ///< From then until its report, less the next two: its messages' ways there and back.
   CoarseHistogram fetch;
   CoarseHistogram store;
+
+  Since<6> version_6;
+  CoarseHistogram lag;  ///< Waiting for samples that their links or readout nodes could not give yet.
 };
 
 /// Each part that the builder made counts once in each stage.
@@ -30,7 +33,8 @@ struct NamedStage {
   std::string_view name;
   CoarseHistogram Stages::* times;
 };
-inline constexpr auto group_stages = std::to_array<NamedStage<GroupStages>>({{"queue", &GroupStages::queue},
+inline constexpr auto group_stages = std::to_array<NamedStage<GroupStages>>({{"lag", &GroupStages::lag},
+                                                                             {"queue", &GroupStages::queue},
                                                                              {"relay", &GroupStages::relay},
                                                                              {"fetch", &GroupStages::fetch},
                                                                              {"store", &GroupStages::store}});

@@ -177,6 +177,9 @@ struct ReleaseRun {
   std::vector<ArchiveFolder> archive;  ///< Empty if the copies are exports.
   bool has_samples = false;            ///< Whether that archive has the run's packs.
   ArchivedLog log;
+
+  Since<6> version_6;
+  DamagedRecords damaged;  ///< Those of which the copies lack samples.
 };
 struct SetRetired {
   StorageId storage;
@@ -241,6 +244,10 @@ struct Head {
   LogState state;          ///< Its lineage has all eras that the leader knows, and not only those of a page.
   DetectorTime run_clock;  ///< The time that an event of the open run would get now.
   LogPlace place;          ///< Of `page`.
+
+  Since<6> version_6;
+  /// Has all records that the leader has heard of in LostRecords, and perhaps others between them.
+  std::optional<RangeSet<TriggerId>> suspects;
 };
 
 /// The whole state, sent when it changes and with each heartbeat, so a lost update does no lasting harm.

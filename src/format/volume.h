@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "format/archive_place.h"
+#include "format/damaged_records.h"
 #include "format/lineage.h"
 
 namespace pluck {
@@ -87,6 +88,12 @@ struct FreedPacks {
   friend bool operator==(const FreedPacks&, const FreedPacks&) = default;
 };
 
+/// The records that had lost samples when this volume was archived. See log/damaged_volumes.h.
+struct DamagedVolume {
+  VolumeId volume;
+  DamagedRecords records;
+};
+
 /// Every page repeats it, so the list has a limit. While it is full no volume is cut, and a run that begins
 /// and ends meanwhile is archived whole, like one from before the archive was switched on.
 inline constexpr size_t max_logged_volumes = 32;
@@ -106,6 +113,9 @@ struct VolumeLog {
   /// The first archived volumes that lack pages, up to max_logged_volumes. The cluster keeps all the rest of
   /// them, so each can be written again if it has left both folders before its loss is accepted.
   std::vector<LoggedVolume> unsettled;
+
+  Since<6> version_6;
+  std::vector<DamagedVolume> damaged;  ///< Oldest first. Released runs are here too.
 
   /// The archived volumes that lack something which may yet come back. Where version 4 has called all of a
   /// run's dumps archived unseen, its first volume stands for them.

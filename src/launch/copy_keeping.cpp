@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
+
+#include "config/copy_watch.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
@@ -32,7 +35,7 @@ bool host_must_follow(const Config& own, const KnownConfiguration& known, const 
   }
   const Result<Config> logged = config_from(known, own, file);
   return logged && known.addresses == addresses_of(*logged) &&
-         (known.addresses != addresses_of(own) || takes_a_restart(*logged, own.source, file));
+         (known.addresses != addresses_of(own) || checksum_of(known.source) != checksum_of(own.source));
 }
 
 /// Whether hosts could not work together with the two.
@@ -104,9 +107,9 @@ bool have_others_taken(const Config& edit, const Host& host, const std::stop_tok
          std::ranges::none_of(own.nodes_of(Role::readout), keeps_samples_here);
 }
 
-/// Waits until it is known which configuration the host must take up. Nothing if it keeps its own.
-std::optional<Result<Config>> await_replacement(const Host& host, const fs::path& file,
-                                                const std::stop_token& stop) {
+/// Waits until it is known which configuration the host is to have. Nothing if it is stopped first.
+std::optional<Result<Config>> await_first_word(const Host& host, const fs::path& file,
+                                               const std::stop_token& stop) {
   const Config& own = host.config();
   const auto decides = [&](const KnownConfiguration& known) {
     return known.is_logged || must_follow(own, known);
@@ -118,8 +121,8 @@ std::optional<Result<Config>> await_replacement(const Host& host, const fs::path
       }
       Config confirmed = own;
       confirmed.format = format_after(*known, own);
-      const Result<> marked = mark_in_force(confirmed, file);
-      return marked ? std::nullopt : std::optional<Result<Config>>(tl::unexpected(marked.error()));
+      confirmed.standing = Standing::in_force;
+      return confirmed;
     }
     const std::optional<Config> edit = waiting_edit(own, file);
     if (edit && have_others_taken(*edit, host, stop)) {
@@ -132,13 +135,80 @@ std::optional<Result<Config>> await_replacement(const Host& host, const fs::path
   return std::nullopt;
 }
 
-Result<> replace_copy(const Host& host, const Result<Config>& config, const fs::path& file) {
-  PLUCK_TRY(config);
-  const Result<Host> same_host = Host::find(*config, host.name());
+Result<> replace_copy(const Host& host, const Config& config, const fs::path& file) {
+  const Result<Host> same_host = Host::find(config, host.name());
   PLUCK_TRY(same_host);
   PLUCK_TRY(check_for_stranded_data(*same_host, file));
   PLUCK_TRY(check_for_data_moved_ahead(*same_host, file));
-  return store_copy(*config, file);
+  return store_copy(config, file);
+}
+
+/// Takes up all that needs no `pluck down`. A host that has lost its copy gets none.
+Result<> update_copy(CopyWatch& copy, const Config& told, const fs::path& file) {
+  copy.look();
+  if (!copy.config()) {
+    return {};
+  }
+  const Config& own = *copy.config();
+  if (checksum_of(own.source) == checksum_of(told.source)) {
+    const bool is_true = own.standing == Standing::in_force && format_of(own) >= format_of(told);
+    return is_true ? Result<>() : mark_in_force(told, file);
+  }
+  if (!have_one_plan(own, told, file)) {
+    return failure("it differs in more than `pluck apply` can change; run `pluck down` and `pluck up` here");
+  }
+  Config next = told;
+  next.format = own.standing == Standing::in_force ? std::max(format_of(own), format_of(told)) : told.format;
+  return store_copy(next, file).map([] {
+    spdlog::info("this host has taken up the configuration in force");
+  });
+}
+
+Result<std::optional<Misstarted>> take_first_word(const Host& host, const Config& told,
+                                                  const fs::path& file) {
+  const Config& own = host.config();
+  if (!have_one_plan(own, told, file)) {
+    return replace_copy(host, told, file).map([] { return std::optional(Misstarted::all); });
+  }
+  CopyWatch copy(own.dir, file);
+  // `pluck apply` may have replaced the copy since it was read.
+  PLUCK_TRY(checksum_of(own.source) == checksum_of(told.source) ? mark_in_force(told, file)
+                                                                : update_copy(copy, told, file));
+  copy.look();
+  const bool offers_too_much = copy.config() && format_of(*copy.config()) < format_of(own);
+  return offers_too_much ? std::optional(Misstarted::all_but_links) : std::nullopt;
+}
+
+void tell_of_failure(const Error& error) {
+  spdlog::error("cannot take up the cluster's configuration: {}", error.message);
+}
+
+void keep_following(const Config& own, const fs::path& file, const std::stop_token& stop) {
+  CopyWatch copy(own.dir, file);
+  std::pair<Checksum, FormatVersion> taken;
+  std::string told_error;
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  for (std::unique_lock lock(mutex);
+       !stopped.wait_for(lock, stop, follow_interval, [&] { return stop.stop_requested(); });) {
+    // Not through a standby, which would take this for a stranded client, and could depose the leader for it.
+    const std::optional<KnownConfiguration> known =
+        inquire(own, inquiry_limit, &KnownConfiguration::is_logged, stop);
+    if (!known) {
+      continue;
+    }
+    const std::pair word(checksum_of(known->source), known->format);
+    if (!copy.look() && word == taken) {
+      continue;
+    }
+    const Result<> updated = config_from(*known, own, file).and_then([&](const Config& told) {
+      return update_copy(copy, told, file);
+    });
+    taken = updated ? word : decltype(taken){};
+    if (!updated && std::exchange(told_error, updated.error().message) != updated.error().message) {
+      tell_of_failure(updated.error());
+    }
+  }
 }
 
 }  // namespace
@@ -206,18 +276,36 @@ Result<> mark_in_force(const Config& config, const fs::path& file) {
   return store_copy(copy->config, file);
 }
 
-std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<void()> on_replaced) {
-  return std::jthread([&host, file, on_replaced = std::move(on_replaced)](const std::stop_token& stop) {
-    const std::optional<Result<Config>> replacement = await_replacement(host, file, stop);
-    if (!replacement) {
+void catch_up(const Host& host, const fs::path& file) {
+  const Config& own = host.config();
+  if (const std::optional<KnownConfiguration> known =
+          own.standing == Standing::in_force && has_many_hosts(own) ? logged_configuration(own)
+                                                                    : std::nullopt) {
+    // The follower meets any failure again, and deals with it.
+    CopyWatch copy(own.dir, file);
+    std::ignore = config_from(*known, own, file).and_then([&](const Config& told) {
+      return update_copy(copy, told, file);
+    });
+  }
+}
+
+std::jthread follow_leader(const Host& host, const fs::path& file,
+                           std::function<void(Misstarted)> on_misstart) {
+  return std::jthread([&host, file, on_misstart = std::move(on_misstart)](const std::stop_token& stop) {
+    const std::optional<Result<Config>> told = await_first_word(host, file, stop);
+    if (!told) {
       return;
     }
-    if (const Result<> stored = replace_copy(host, *replacement, file); !stored) {
-      spdlog::error("cannot take up the cluster's configuration: {}", stored.error().message);
-    } else {
-      spdlog::warn("the cluster has another configuration in force; starting again with that");
-      on_replaced();
+    const Result<std::optional<Misstarted>> misstarted =
+        told->and_then([&](const Config& config) { return take_first_word(host, config, file); });
+    if (!misstarted) {
+      tell_of_failure(misstarted.error());
+    } else if (*misstarted) {
+      spdlog::warn("the cluster has another {} in force; starting again with that",
+                   *misstarted == Misstarted::all ? "configuration" : "format");
+      on_misstart(**misstarted);
     }
+    keep_following(host.config(), file, stop);
   });
 }
 

@@ -33,11 +33,26 @@ Result<> put_in_force(const Host& host, const std::filesystem::path& file);
 /// and the format of `config`.
 Result<> mark_in_force(const Config& config, const std::filesystem::path& file);
 
-/// Waits on a thread of its own for the leader's word on the host's configuration. A host may have started
-/// while it could not ask, and from a file or a copy that the cluster does not work with. Then the copy is
-/// replaced and `on_replaced` is called, on that thread, for the nodes to be started again. The same happens
-/// without a leader if this host has missed an edit that the others have taken, and has the edited file.
-std::jthread confirm_copy(const Host& host, const std::filesystem::path& file,
-                          std::function<void()> on_replaced);
+/// How often a host asks the leader whether another configuration has been applied.
+inline constexpr Duration follow_interval = 5s;
+
+/// For a host that is about to start its nodes from a copy in force, and may have missed a `pluck apply`.
+/// It hardly waits for a leader.
+void catch_up(const Host& host, const std::filesystem::path& file);
+
+/// Nodes that must not go on with what they started with.
+enum class Misstarted : uint8_t {
+  all,           ///< The cluster has another plan.
+  all_but_links  ///< They have taken the cluster for new, and offer more than its format (C4).
+};
+
+/// Keeps the host's copy true to the log, on a thread of its own.
+///
+/// A host may have started while it could not ask, and from a file or a copy that the cluster does not work
+/// with. At the leader's first word the copy is then replaced and `on_misstart` is called, on that thread,
+/// for the nodes to be started again. The same happens without a leader if this host has missed an edit that
+/// the others have taken, and has the edited file. Later words change only settings, and end no node (C6).
+std::jthread follow_leader(const Host& host, const std::filesystem::path& file,
+                           std::function<void(Misstarted)> on_misstart);
 
 }  // namespace pluck

@@ -169,14 +169,21 @@ bool is_left_out(const Config& config, const Node& node) {
   return is_listed(config, node.host, &HostNote::drained, node) || was_left_out_by_old_marker(config, node);
 }
 
-std::optional<pid_t> pid_of(const Config& config, const Node& node) {
-  const std::optional<pid_t> holder = living_lock_holder(lock_file(config, node.name));
-  if (!holder || node.role != Role::etcd) {
-    return holder;
-  }
+std::string last_error_of(const Config& config, const Node& node) {
+  std::string error;
+  std::getline(std::ifstream(error_file(config, node)), error, '\0');
+  return error;
+}
+
+std::optional<pid_t> member_of(const Config& config, const Node& node, pid_t pid) {
   pid_t etcd = 0;
   std::ifstream(etcd_pid_file(config, node)) >> etcd;
-  return parent_of(etcd) == holder && is_alive(etcd) ? std::optional(etcd) : std::nullopt;
+  return parent_of(etcd) == pid && is_alive(etcd) ? std::optional(etcd) : std::nullopt;
+}
+
+std::optional<pid_t> pid_of(const Config& config, const Node& node) {
+  const std::optional<pid_t> holder = living_lock_holder(lock_file(config, node.name));
+  return holder && node.role == Role::etcd ? member_of(config, node, *holder) : holder;
 }
 
 Result<> check_second_disk(const Host& host) {

@@ -61,6 +61,11 @@ Result<> check_one_disk_is_meant(const Host& host);
 /// Whether `up` neither starts the node nor waits for it, unless the cluster calls for it.
 bool is_left_out(const Config& config, const Node& node);
 
+/// The error with which the node last gave up on this machine, or else empty.
+std::string last_error_of(const Config& config, const Node& node);
+
+/// The process of etcd itself, if the etcd node's process `pid` has one that is alive.
+std::optional<pid_t> member_of(const Config& config, const Node& node, pid_t pid);
 /// The node's process if it is alive on this machine; for an etcd node, the process of etcd itself.
 std::optional<pid_t> pid_of(const Config& config, const Node& node);
 

@@ -6,6 +6,7 @@
 
 #include "core/free_memory.h"
 #include "etcd/run.h"
+#include "hits/slice_store.h"
 #include "ring/ring_files.h"
 
 namespace pluck {
@@ -32,6 +33,8 @@ uint64_t process_bytes(const Config& config, Role role) {
       return 4 * megabyte + waveform_bytes(config);
     case Role::readout:
       return 4 * megabyte;
+    case Role::finder:
+      return 8 * megabyte;
     case Role::monitor:
       return 16 * megabyte;
     case Role::etcd:
@@ -66,6 +69,7 @@ Result<> check_memory(const Host& host) {
   uint64_t processes = 0;
   for (const Node* node : host.nodes()) {
     rings += node->role == Role::readout ? ring_memory_bytes(config, node->index) : 0;
+    rings += node->role == Role::finder ? SliceLayout(config, node->index).size : 0;
     etcd_logs += node->role == Role::etcd && !is_left_out(config, *node) ? 2 * etcd_log_file_bytes : 0;
     processes += pid_of(config, *node) ? 0 : process_bytes(config, node->role);
   }

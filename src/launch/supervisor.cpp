@@ -6,16 +6,20 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <thread>
 
+#include "config/copy_watch.h"
 #include "config/load.h"
+#include "format/configuration.h"
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "launch/recall.h"
 #include "launch/ring_keeper.h"
+#include "launch/successor.h"
 
 namespace pluck {
 namespace {
@@ -44,19 +48,26 @@ void trim_log(const std::filesystem::path& log) {
 class Supervisor {
  public:
   Supervisor(const Host& host, const Launcher& launcher)
-      : host_(host), launcher_(launcher), rings_(host), recalls_(host) {
+      : host_(host),
+        launcher_(launcher),
+        rings_(host),
+        recalls_(host),
+        copy_(host.config().dir, launcher.config_file) {
     for (const Node* node : host.nodes()) {
-      slots_.push_back({node, lock_file(host.config(), node->name), log_file(host.config(), node->name)});
+      add_slot(*node);
     }
     // The few nodes that take longest to be ready go before the thousands.
-    std::ranges::stable_partition(slots_, [](const Slot& slot) { return slot.node->role > Role::readout; });
+    std::ranges::stable_partition(slots_, [](const Slot& slot) { return slot.node.role > Role::readout; });
   }
 
   void step() {
     reap();
+    if (copy_.look() && copy_.config() && shape_of(*copy_.config()) == shape_) {
+      take_up(*copy_.config());
+    }
     rings_.step(now());
     for (Slot& slot : slots_) {
-      if (slot.wanted && !slot.child && now() >= slot.due && recalls_.is_wanted(*slot.node)) {
+      if (slot.wanted && !slot.child && now() >= slot.due && recalls_.is_wanted(slot.node)) {
         start_if_dead(slot);
       }
     }
@@ -76,11 +87,12 @@ class Supervisor {
     }
   }
 
-  /// Also those that another process started.
-  void end_nodes() {
-    for (const Slot& slot : slots_) {
-      if (const std::optional<pid_t> holder = lock_holder(slot.lock)) {
-        kill(*holder, SIGKILL);
+  void end_nodes() { std::ranges::for_each(slots_, end_node); }
+
+  void restart_all_but_links() {
+    for (Slot& slot : slots_) {
+      if (slot.node.role != Role::link && end_node(slot)) {
+        slot.wanted = true;
       }
     }
   }
@@ -104,7 +116,7 @@ class Supervisor {
 
  private:
   struct Slot {
-    const Node* node;
+    Node node;
     std::filesystem::path lock;
     std::filesystem::path log;
     std::optional<pid_t> child;
@@ -114,11 +126,45 @@ class Supervisor {
     Duration back_off{};
   };
 
+  /// Whoever started it. False if it was not running.
+  static bool end_node(const Slot& slot) {
+    const std::optional<pid_t> pid = slot.child ? slot.child : lock_holder(slot.lock);
+    return pid && kill(*pid, SIGKILL) == 0;
+  }
+
+  void add_slot(const Node& node) {
+    slots_.push_back({node, lock_file(host_.config(), node.name), log_file(host_.config(), node.name)});
+  }
+
+  /// Nodes outside the plan come and go with the settings.
+  void take_up(const Config& config) {
+    std::erase_if(slots_, [&](const Slot& slot) {
+      const bool has_left = slot.node.role == Role::finder && !config.find_node(slot.node.name);
+      if (has_left) {
+        end_node(slot);
+      }
+      return has_left;
+    });
+    // An earlier supervisor may have ended before it saw them leave.
+    for (const Node& readout : config.nodes_of(Role::readout)) {
+      const std::string finder = fmt::format("{}-{}", name_of(Role::finder), readout.index);
+      if (readout.host == host_.name() && !config.find_node(finder)) {
+        end_node({.lock = lock_file(host_.config(), finder)});
+      }
+    }
+    for (const Node& node : config.nodes_of(Role::finder)) {
+      const auto is_its = [&](const Slot& slot) { return slot.node.name == node.name; };
+      if (node.host == host_.name() && std::ranges::none_of(slots_, is_its)) {
+        add_slot(node);
+      }
+    }
+  }
+
   void reap() {
     int status = 0;
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
       if (const auto slot = std::ranges::find(slots_, pid, &Slot::child); slot != slots_.end()) {
-        spdlog::warn("{} {}; its log is {}", slot->node->name, describe_exit(status), slot->log.native());
+        spdlog::warn("{} {}; its log is {}", slot->node.name, describe_exit(status), slot->log.native());
         slot->child.reset();
         back_off(*slot);
       }
@@ -137,14 +183,14 @@ class Supervisor {
     if (launcher_.restart ? lock_holder(slot.lock) : living_lock_holder(slot.lock)) {
       return;
     }
-    rings_.keep_for(*slot.node);
+    rings_.keep_for(slot.node);
     slot.started = now();
     const Result<pid_t> child =
-        spawn({launcher_.program, "node", slot.node->name, "-c", launcher_.config_file}, slot.log);
+        spawn({launcher_.program, "node", slot.node.name, "-c", launcher_.config_file}, slot.log);
     if (child) {
       slot.child = *child;
     } else {
-      spdlog::error("{}: {}", slot.node->name, child.error().message);
+      spdlog::error("{}: {}", slot.node.name, child.error().message);
       slot.wanted = true;
       back_off(slot);
     }
@@ -154,27 +200,37 @@ class Supervisor {
   const Launcher& launcher_;
   RingKeeper rings_;
   RecallWatch recalls_;
+  CopyWatch copy_;
+  Checksum shape_ = shape_of(host_.config());
   std::vector<Slot> slots_;
   Instant logs_due_;
 };
 
-/// True if the host's copy of the configuration has been replaced, and false if it was told to end.
+/// True if the host's plan has been replaced, and false if the supervisor is to end.
 bool supervise_until_change(const Host& host, const Launcher& launcher, const sigset_t& signals) {
   Supervisor supervisor(host, launcher);
-  const std::jthread confirmation = confirm_copy(host, launcher.config_file, [] { kill(getpid(), SIGUSR2); });
-  int signal = 0;
-  while (signal != SIGTERM && signal != SIGUSR2) {
+  std::atomic<Misstarted> misstarted = Misstarted::all;
+  const std::jthread follower = follow_leader(host, launcher.config_file, [&](Misstarted nodes) {
+    misstarted = nodes;
+    kill(getpid(), SIGUSR2);
+  });
+  for (int signal = 0; signal != SIGTERM; signal = sigtimedwait(&signals, nullptr, &tick)) {
+    if (signal == SIGUSR1 && launcher.attached && is_replaced(getpid())) {
+      return false;  // The `up` of release 972fa891 only signals it, when that release is put back.
+    }
     if (signal == SIGUSR1) {
       supervisor.start_dead_nodes();
+    } else if (signal == SIGUSR2 && misstarted == Misstarted::all_but_links) {
+      supervisor.restart_all_but_links();
+    } else if (signal == SIGUSR2) {
+      supervisor.end_nodes();
+      supervisor.end_children();
+      return true;
     }
     supervisor.step();
-    signal = sigtimedwait(&signals, nullptr, &tick);
-  }
-  if (signal == SIGUSR2) {
-    supervisor.end_nodes();
   }
   supervisor.end_children();
-  return signal == SIGUSR2;
+  return false;
 }
 
 }  // namespace
@@ -198,8 +254,18 @@ Result<> supervise(const Host& host, const Launcher& launcher) {
     PLUCK_TRY(hold_lock(attachment_lock(host)));
   }
   PLUCK_TRY(hold_lock_of(host.config(), host.supervisor()));
+  for (FormatVersion format = oldest_spoken_version + 1; format <= newest_version; ++format) {
+    // A host without inodes must still come up.
+    hold_lock(format_lock(host.config(), host.name(), format)).map_error([](const Error& error) {
+      spdlog::warn("{}", error.message);
+    });
+  }
 
   wear_badge(host.supervisor(), launcher.config_file, host.config());
+  if (std::ranges::none_of(host.nodes(),
+                           [&](const Node* node) { return pid_of(host.config(), *node).has_value(); })) {
+    catch_up(host, launcher.config_file);
+  }
   for (Result<Config> config = host.config();; config = load_config(launcher.config_file)) {
     PLUCK_TRY(config);
     const Result<Host> present = Host::find(*config, host.name());

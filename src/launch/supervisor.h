@@ -19,7 +19,8 @@ struct Launcher {
   bool attached = false;
 };
 
-/// Runs until SIGTERM, and then ends the nodes that it started. SIGUSR1 has it start dead nodes at once.
+/// Runs until SIGTERM, and then ends the nodes that it started. SIGUSR1 has it start dead nodes at once,
+/// or if it is attached and another program has been installed in its place, leave them all to that.
 Result<> supervise(const Host& host, const Launcher& launcher);
 
 /// An attached supervisor holds this lock as well as its own.

@@ -4,17 +4,18 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <fstream>
 #include <map>
 #include <thread>
 
 #include "client/client.h"
 #include "client/single_copies.h"
 #include "config/host_copy.h"
+#include "config/live_keys.h"
 #include "core/private_folder.h"
 #include "core/wording.h"
 #include "etcd/etcd_program.h"
 #include "format/configuration.h"
+#include "launch/census.h"
 #include "launch/copy_keeping.h"
 #include "launch/limits.h"
 #include "launch/memory.h"
@@ -23,6 +24,7 @@
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "launch/recall.h"
+#include "launch/successor.h"
 #include "launch/systemd.h"
 #include "link/link_port.h"
 #include "net/credentials.h"
@@ -36,6 +38,7 @@ namespace {
 constexpr Duration failing_limit = 2s;
 /// The search for the log may wait 10 s for a host, and a new cluster has none to find.
 constexpr Duration failing_limit_without_log = 20s;
+constexpr Duration supervisor_start_limit = 30s;
 constexpr Duration copy_check_period = 500ms;
 constexpr size_t max_nodes_named = 5;
 
@@ -121,13 +124,9 @@ bool is_ready(const Host& host, const Node& node, const ClusterStatus& status) {
   return report && (report->ready || needs_others) && check_mount(host.config(), node);
 }
 
-std::string last_error_of(const Config& config, const Node& node) {
-  if (const Result<> mounted = check_mount(config, node); !mounted) {
-    return mounted.error().message;
-  }
-  std::string error;
-  std::getline(std::ifstream(error_file(config, node)), error, '\0');
-  return error;
+std::string fault_of(const Config& config, const Node& node) {
+  const Result<> mounted = check_mount(config, node);
+  return mounted ? last_error_of(config, node) : mounted.error().message;
 }
 
 /// A storage node that fails may be retired, which only the log tells.
@@ -161,7 +160,24 @@ std::string describe_wait(const std::vector<const Node*>& unready, const Cluster
   return fmt::to_string(fmt::join(reasons, ", "));
 }
 
-Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
+/// Nodes that have taken the cluster for new are started again with the log's format. False if they have not.
+bool await_lower_format(const Host& host, const ClusterStatus& status, const std::filesystem::path& file) {
+  const Config& config = host.config();
+  const LogState* const state = log_state(status);
+  if (config.standing == Standing::in_force || state == nullptr || state->version >= format_of(config)) {
+    return false;
+  }
+  const Result<std::unique_ptr<Census>> census = Census::create(config, std::nullopt, file);
+  const auto none_offers_more = [&] {
+    return std::ranges::all_of((*census)->take(status), [&](const auto& entry) {
+      return config.node(entry.first).host != host.name() ||
+             format_among(entry.second.settings) <= state->version;
+    });
+  };
+  return census && wait_until(none_offers_more, failing_limit_without_log);
+}
+
+Result<> await_nodes(const Host& host, const std::filesystem::path& file, Instant started_at, Duration limit,
                      const std::function<bool()>& cancelled) {
   const Config& config = host.config();
   const auto client = Client::connect(config);
@@ -174,12 +190,15 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
   };
   const Duration pause =
       std::max<Duration>(30ms, 2ms * (config.nodes.size() / std::max<size_t>(host.nodes().size(), 1)));
-  for (; !cancelled(); std::this_thread::sleep_for(pause)) {
+  for (bool has_right_format = false; !cancelled(); std::this_thread::sleep_for(pause)) {
     const Result<ClusterStatus> status = (*client)->poll(StatusDetail::brief, matters);
     PLUCK_TRY(status);
     std::vector<const Node*> unready = host.nodes();
     std::erase_if(unready, [&](const Node* node) { return is_ready(host, *node, *status); });
     if (unready.empty() && (status->leader || !host.is_whole_cluster())) {
+      if (!std::exchange(has_right_format, true) && await_lower_format(host, *status, file)) {
+        continue;
+      }
       if (status->refusal) {
         spdlog::warn("{}", status->refusal->message);
       }
@@ -198,7 +217,7 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
           status->trigger->unknown_end->cause);
     }
     for (const Node* node : unready) {
-      const std::string error = last_error_of(config, *node);
+      const std::string error = fault_of(config, *node);
       const Duration patience = std::min(patience_with(*node, *status), std::max(failing_limit, limit / 2));
       if (!error.empty() &&
           now - failing_since.try_emplace({node->id, patience}, now).first->second > patience) {
@@ -239,6 +258,40 @@ Result<> check_left_claims(const Host& host) {
   return {};
 }
 
+Result<> renew_attached_supervisor(const Host& host, const Launcher& launcher) {
+  const std::filesystem::path lock = attachment_lock(host);
+  std::optional<pid_t> attached = living_lock_holder(lock);
+  if (attached && is_replaced(*attached)) {
+    PLUCK_TRY(take_charge(host.config(), launcher.config_file));
+    kill(*attached, SIGKILL);
+    const auto is_renewed = [&, earlier = attached] {
+      attached = living_lock_holder(lock);
+      return attached && attached != earlier &&
+             attached == lock_holder(lock_file(host.config(), host.supervisor()));
+    };
+    if (!wait_until(is_renewed, supervisor_start_limit)) {
+      return failure(
+          "the `pluck up` that runs in the foreground has started no new supervisor; see its output, or "
+          "`journalctl -u pluck`. The nodes are left running, and it keeps trying whichever version is "
+          "installed.");
+    }
+  }
+  if (attached && runs_other_than(*attached, launcher.program)) {
+    spdlog::warn(
+        "a `pluck up` in the foreground runs this host's nodes from {}; to change to this version, "
+        "install it there and repeat this",
+        program_path_of(*attached).native());
+  }
+  return {};
+}
+
+size_t count_nodes_of_other_program(const Host& host) {
+  return std::ranges::count_if(host.nodes(), [&](const Node* node) {
+    const std::optional<pid_t> pid = living_lock_holder(lock_file(host.config(), node->name));
+    return pid && node->role != Role::link && successor_of(host.config(), *node, *pid).has_other_program;
+  });
+}
+
 Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   const Config& config = host.config();
   PLUCK_TRY(take_charge(config, launcher.config_file, host.nodes()));
@@ -268,7 +321,7 @@ Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   Result<pid_t> pid = spawn(arguments, launcher.attached ? std::nullopt : std::optional(log));
   PLUCK_TRY(pid);
   const auto is_supervised = [&] { return living_lock_holder(lock).has_value(); };
-  wait_until([&] { return is_supervised() || !is_alive(*pid); }, 30s);
+  wait_until([&] { return is_supervised() || !is_alive(*pid); }, supervisor_start_limit);
   if (!wait_until(is_supervised, 1s)) {
     return failure("the supervisor did not start; see {}", log.native());
   }
@@ -289,7 +342,7 @@ Result<> wait_until_ready(const Host& host, const std::filesystem::path& config_
       return next || cancelled();
     };
     Result<> ready = Host::find(config, host.name()).and_then([&](const Host& present) {
-      return await_nodes(present, started_at, limit, is_over);
+      return await_nodes(present, config_file, started_at, limit, is_over);
     });
     if (!next) {
       return ready;

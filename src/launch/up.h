@@ -13,6 +13,12 @@ inline constexpr Duration default_start_limit = 180s;
 /// take up.
 Result<> check_left_claims(const Host& host);
 
+/// If a `pluck up` in the foreground supervises the host and another program has been installed in its place,
+/// this has it start a supervisor of that program. No node ends. The caller must not hold the LaunchLock.
+Result<> renew_attached_supervisor(const Host& host, const Launcher& launcher);
+/// The host's nodes that `pluck restart` would give another program.
+size_t count_nodes_of_other_program(const Host& host);
+
 /// Checks memory, ports and etcd, makes the credentials, puts the configuration in force, and starts a
 /// supervisor, which starts the nodes that are not running. It takes over from the host's present supervisor,
 /// unless that is attached: a service manager would end all nodes with it. Returns the one in charge.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/archive_places.h"
+#include "log/damaged_volumes.h"
 #include "log/dumps.h"
 #include "log/hole.h"
 
@@ -337,7 +338,8 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
   }
   const bool owes_dumps = number_of(id) == 1 && has_unlisted_dumps(state, run);
   const bool knows_all = verified.lost_pages.empty() && (!owes_dumps || verified.unlisted);
-  const auto note = [&](VolumeId volume, uint64_t records, const RangeSet<BlobId>& lost) {
+  const auto note = [&](VolumeId volume, uint64_t records, const RangeSet<BlobId>& lost,
+                        const DamagedRecords& damaged) {
     if (!state.volumes.archived.contains(volume)) {
       take_off_the_list(state, volume, verified.has_samples ? records : 0);
     }
@@ -345,11 +347,15 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
     if (knows_all) {
       allow_freeing(state.volumes, volume, is_released ? RangeSet<BlobId>() : lost);
     }
+    if (!is_released) {
+      note_damaged(state, only(volume),
+                   state.volumes.freeable.has_all_of(volume) ? DamagedRecords() : damaged);
+    }
   };
   if (owes_dumps && knows_all) {
     for (const VerifiedDumps& dumps : verified.unlisted.value()) {
       if (run_of(dumps.volume) == run && is_unlisted(state, dumps.volume)) {
-        note(dumps.volume, dumps.records, dumps.lost_packs);
+        note(dumps.volume, dumps.records, dumps.lost_packs, dumps.damaged);
       }
     }
   }
@@ -365,7 +371,7 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
                                  .end = verified.end};
     state.volumes.unsettled.push_back(listed != nullptr ? *listed : whole_run);
   }
-  note(id, verified.records, verified.lost_packs);
+  note(id, verified.records, verified.lost_packs, verified.damaged);
   free_unused_dump_numbers(state, run);
   return {};
 }

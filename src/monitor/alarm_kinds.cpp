@@ -67,6 +67,10 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"no_room_for_dump", warning,
      "Free the disks by archiving runs. If empty ones would not do, tell an expert."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts. `timedatectl` shows its state."},
+    {"bad_channels", warning,
+     "Look at them under \"Live waveforms\", and tell the detector's expert. List known ones in "
+     "hits.masked."},
+    {"finder_behind", warning, "See what else uses that host's processors. Records are not affected."},
     {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
     {"links_excluded", warning, "Once they are repaired, run `pluck include --link L`."},
     {"recovering", warning, "Nothing. What has not passed in 15 s becomes an alarm by itself."},

@@ -76,6 +76,7 @@ class AlarmFinder {
     check_fragments();
     check_exclusions();
     check_clocks();
+    check_finders();
     check_archive();
     check_dumps();
     check_trends();
@@ -115,6 +116,18 @@ class AlarmFinder {
   bool has_silent_member(const Node& node) const {
     const std::optional<Report>& report = status_.reports.at(node.id.value);
     return report && find_metric(*report, "member_silent") == 1;
+  }
+
+  /// With all of their links excluded, their faults cost no sample that anybody wants.
+  Severity severity_for(const SilentNodes::Nodes& readouts) const {
+    const LogState* const state = log_state(status_);
+    const auto is_spare = [&](const Node* node) {
+      return std::ranges::all_of(config_.links_of_readout(node->index),
+                                 [&](LinkId link) { return state->excluded.contains(link); });
+    };
+    return state != nullptr && !readouts.empty() && std::ranges::all_of(readouts, is_spare)
+               ? Severity::warning
+               : Severity::critical;
   }
 
   /// Its kind is the last, so any fault that still stands explains a symptom first.
@@ -233,6 +246,12 @@ class AlarmFinder {
     if (refused.matter() && refused.count() >= least_refusals) {
       const RecentRefusals::Part& most = refused.parts.front();
       Alarm& alarm = raise("triggers_refused", refused.in_words()).advises(advice_on(most)).explains({lull});
+      // The cluster has turned away nothing that it could have recorded.
+      RecentRefusals valid = refused;
+      std::erase_if(valid.parts, [](const auto& part) { return part.reason == RefusalReason::invalid; });
+      if (!valid.matter() || valid.count() < least_refusals) {
+        alarm.severity = Severity::warning;
+      }
       if (most.reason == RefusalReason::busy) {
         alarm.is({refusals, no_room});
       } else if (const Symptoms passing(static_cast<uint64_t>(trend(aftermath_metric).value_or(0)));
@@ -293,20 +312,28 @@ class AlarmFinder {
     // Only a leader can confirm that they are gone.
     const std::string_view so = status_.leader ? "so" : "so unless only the asking host is cut off,";
     if (!silent_.racks().empty()) {
+      SilentNodes::Nodes readouts = silent_.of({Role::readout});
+      std::erase_if(readouts,
+                    [this](const Node* node) { return std::ranges::count(silent_.readouts(), node) > 0; });
       raise(
           "rack_silent",
           fmt::format("no answer from any node in rack {}, {} records that need its links wait or have gaps",
                       some_of(silent_.racks(), max_named), so))
           .is({silence})
-          .explains({takeover, delay, overload, refusals, gaps, lacking_copies, unarchived});
+          .explains({takeover, delay, overload, refusals, gaps, lacking_copies, unarchived})
+          .severity = severity_for(readouts);
     }
     if (const SilentNodes::Nodes& nodes = silent_.readouts(); !nodes.empty()) {
+      const Severity severity = severity_for(nodes);
       raise("readout_silent",
-            fmt::format("no answer from {}, {} records that need those links wait or have gaps",
-                        some_names(nodes), so))
+            severity == Severity::warning
+                ? fmt::format("no answer from {}, whose links are all excluded", some_names(nodes))
+                : fmt::format("no answer from {}, {} records that need those links wait or have gaps",
+                              some_names(nodes), so))
           .advises(silent_.advice_for(nodes))
           .is({silence})
-          .explains({readout_host, delay, overload, refusals, gaps});
+          .explains({readout_host, delay, overload, refusals, gaps})
+          .severity = severity;
     }
     if (!silent_.others().empty()) {
       raise_silent_nodes();
@@ -396,6 +423,8 @@ class AlarmFinder {
       raise("storage_trouble", std::move(text)).explains({no_room, delay});
     } else if (node.role == Role::archiver) {
       raise("archive_trouble", std::move(text)).explains({unarchived});
+    } else if (node.role == Role::finder && !text.ends_with("wrong MTU")) {  // Any node may say that.
+      raise("bad_channels", std::move(text));
     } else if (node.role == Role::builder) {
       raise("node_trouble", std::move(text)).is({no_room, waiting});
     } else if (has_silent_member(node)) {
@@ -410,7 +439,7 @@ class AlarmFinder {
 
   void check_reports() {
     for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder,
-                            Role::archiver, Role::monitor}) {
+                            Role::archiver, Role::monitor, Role::finder}) {
       std::vector<std::pair<const Node*, std::string>> lines;
       for (const auto& [words, alike] : complaints_of(role)) {
         const size_t own_lines = alike.size() > max_alarms_alike ? 1 : alike.size();
@@ -440,7 +469,8 @@ class AlarmFinder {
     const auto listed_in = [this](std::vector<uint32_t> TriggerStatus::* list, bool must_answer) {
       return nodes_where([&](const Node& node, const std::optional<Report>& report) {
         return node.role == Role::readout && status_.leader && (report || !must_answer) &&
-               std::ranges::binary_search(*status_.trigger.*list, node.index);
+               std::ranges::binary_search(*status_.trigger.*list, node.index) &&
+               severity_for({&node}) == Severity::critical;
       });
     };
     raise_for(listed_in(&TriggerStatus::failing_readouts, true), "readout_not_delivering",
@@ -595,13 +625,20 @@ class AlarmFinder {
     }
   }
 
+  void check_finders() {
+    raise_for(nodes_where([](const Node& node, const std::optional<Report>& report) {
+                return node.role == Role::finder && report && find_metric(*report, "behind") == 1;
+              }),
+              "finder_behind", "hits come late, or samples go unsearched, at {}");
+  }
+
   void check_archive() {
     if (!lag_) {
       return;
     }
-    if (lag_->volumes > most_waiting_volumes) {
+    if (lag_->behind() > most_waiting_volumes) {
       raise("archive_behind",
-            fmt::format("the archive is {} volumes behind: {}", lag_->volumes, lag_->in_words()))
+            fmt::format("the archive is {} volumes behind: {}", lag_->behind(), lag_->in_words()))
           .is({unarchived})
           .explains({unarchived});
     }
@@ -649,7 +686,7 @@ class AlarmFinder {
   }
 
   /// Then the disks grow only from one volume to the next.
-  bool does_archive_keep_up() const { return lag_ && lag_->fit > 0 && lag_->volumes < most_waiting_volumes; }
+  bool does_archive_keep_up() const { return lag_ && lag_->fit > 0 && lag_->behind() < most_waiting_volumes; }
 
   void check_trends() {
     const double span = seconds(recent_span);

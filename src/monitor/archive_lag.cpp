@@ -12,7 +12,7 @@ std::string ArchiveLag::in_words() const {
                          ? "nothing waits"
                          : fmt::format("{:.1f} MB of the last {:.0f} s wait", megabytes(bytes), seconds(age));
   if (runs > 0) {
-    text += fmt::format(", and {}", counted(runs, "earlier run"));
+    text += fmt::format(", with {}", counted(runs, "earlier run"));
   }
   return room ? fmt::format("{}; the folders have room for {:.1f} GB", text, *room / 1e9) : text;
 }
@@ -31,6 +31,10 @@ std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config&
     return std::nullopt;
   }
   ArchiveLag lag{.runs = length_of(uncut_runs(*state))};
+  if (lag.runs > 0) {
+    lag.bytes = static_cast<uint64_t>(find_trend(status, config, waiting_runs_bytes_metric).value_or(0));
+    lag.age = from_seconds(find_trend(status, config, waiting_runs_age_metric).value_or(0));
+  }
   for (const Unfinished unfinished(*state); const LoggedVolume& volume : unfinished.volumes) {
     (is_dump_volume(number_of(volume.id)) ? lag.dump_volumes : lag.volumes) += volume.is_cut() ? 1 : 0;
     lag.bytes += volume.bytes;

@@ -8,17 +8,23 @@
 
 namespace pluck {
 
+// A monitor node's, of the runs that wait without a volume.
+inline constexpr std::string_view waiting_runs_age_metric = "waiting_runs_age_seconds";
+inline constexpr std::string_view waiting_runs_bytes_metric = "waiting_runs_bytes";
+
 /// What the archivers still have to do.
 struct ArchiveLag {
   uint64_t volumes = 0;        ///< Those that take no more triggers.
   size_t dump_volumes = 0;     ///< Apart from those, since a dump takes long, and holds up no other volume.
-  uint64_t runs = 0;           ///< Earlier ones that were never cut. The next two leave them out.
+  uint64_t runs = 0;           ///< Earlier ones that were never cut. The next two have them too.
   uint64_t bytes = 0;          ///< With those of the open volume.
-  Duration age{};              ///< Of the oldest volume.
+  Duration age{};              ///< Of the oldest.
   uint64_t fit = 0;            ///< The archivers that can use both folders.
   std::optional<double> room;  ///< In the folder that has less.
 
   size_t all_volumes() const { return volumes + dump_volumes; }
+  /// Each of the runs becomes a volume.
+  uint64_t behind() const { return volumes + runs; }
   std::string in_words() const;
   nlohmann::ordered_json json() const;
 };

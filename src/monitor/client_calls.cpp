@@ -1,11 +1,13 @@
 #include "monitor/client_calls.h"
 
+#include "client/channel_inquiry.h"
 #include "client/run_list.h"
 #include "core/wording.h"
 #include "monitor/picture.h"
 #include "monitor/record_search.h"
 #include "output/json.h"
 #include "output/text.h"
+#include "records/query_text.h"
 
 namespace pluck {
 namespace {
@@ -119,6 +121,37 @@ Json picture_json(const Record& record, const Picture& picture, const Geometry& 
           {"reasons", std::move(reasons)}};
 }
 
+/// It leaves out the links that were not searched.
+Json channels_json(std::span<const LinkFigures> links, const Config& config) {
+  Json channels = Json::array();
+  for (const LinkFigures& link : links) {
+    for (uint32_t number = 0; number < link.channels.size(); ++number) {
+      const ChannelFigures& figures = link.channels[number];
+      channels.push_back({{"link", link.link.value},
+                          {"channel", number},
+                          {"pedestal", figures.pedestal},
+                          {"noise", figures.noise},
+                          {"rate_hz", figures.rate_hz},
+                          {"condition", name_of(figures.condition)}});
+    }
+  }
+  return {{"links", {links.front().link.value, links.back().link.value + 1}},
+          {"channels_per_link", config.detector.channels},
+          {"threshold", config.hits.threshold},
+          {"channels", std::move(channels)}};
+}
+
+/// Those of the parameter "module" or "link". It checks all parameters.
+Result<LinkRange> links_in(Parameters& parameters, const Geometry& detector) {
+  const std::optional<int64_t> module = parameters.integer("module", 0, detector.modules - 1);
+  const std::optional<int64_t> link = parameters.integer("link", 0, detector.links() - 1);
+  PLUCK_TRY(parameters.check());
+  if (module.has_value() == link.has_value()) {
+    return bad_input(R"(give either "module" or "link")");
+  }
+  return link ? LinkRange{LinkId(*link), LinkId(*link + 1)} : detector.links_of(ModuleId(*module));
+}
+
 Result<Record> find_record(Client& client, const RunInfo& run, uint64_t number) {
   Result<Record> found = failure("run {} has no saved record {}", run.number, number);
   HeaderSink sink([&](Record&& record) { found = std::move(record); }, max_picture_bytes);
@@ -176,6 +209,9 @@ Result<ClientJob> prepare_search(Parameters& parameters) {
     // `to` is included, so that the same time twice finds the records that hold that moment.
     const DetectorTime last = std::min(to.value_or(DetectorTime::max()), DetectorTime::max() - 1ns);
     search.query.time = {from.value_or(DetectorTime{}), last + 1ns};
+    search.query.dates = {.of_time = {is_date(parameters.text("from").value_or("0")),
+                                      is_date(parameters.text("to").value_or("0"))},
+                          .clock_offset = parameters.clock_offset()};
   }
   return [search](Client& client) { return find_newest(client, search).map(search_json); };
 }
@@ -209,24 +245,18 @@ Result<ClientJob> prepare_picture(Parameters& parameters) {
 }
 
 Result<PeekJob> prepare_peek(Parameters& parameters, const Geometry& detector) {
-  const std::optional<int64_t> module = parameters.integer("module", 0, detector.modules - 1);
-  const std::optional<int64_t> link = parameters.integer("link", 0, detector.links() - 1);
   PeekRequest request;
   request.newest = Duration{parameters.integer("length", 1).value_or(request.newest.count())};
   View view;
   read_size(parameters, view);
-  PLUCK_TRY(parameters.check());
-  if (module.has_value() == link.has_value()) {
-    return bad_input(R"(give either "module" or "link")");
-  }
+  const Result<LinkRange> links = links_in(parameters, detector);
+  PLUCK_TRY(links);
   // A picture's limit is for whole modules.
-  request.add_module(link ? detector.module_of(LinkId(*link)) : ModuleId(*module), detector);
+  request.add_module(detector.module_of(links->begin), detector);
   PLUCK_TRY(request.checked_bytes(detector));
-  if (link) {
-    request.links = {{{LinkId(*link), LinkId(*link + 1)}}};
-    const int64_t first = *link % detector.links_per_module * detector.channels;
-    view.wires = {first, first + detector.channels};
-  }
+  request.links = {{*links}};
+  const int64_t first = int64_t{links->begin.value % detector.links_per_module} * detector.channels;
+  view.wires = {first, first + int64_t{links->size()} * detector.channels};
   return [=](PeekClient& client) -> Result<Json> {
     const PeekResult peek = client.peek(request);
     if (!peek) {
@@ -236,6 +266,16 @@ Result<PeekJob> prepare_peek(Parameters& parameters, const Geometry& detector) {
     Picture picture(detector, record, view);
     peek->pass_fragments(record, picture);
     return picture_json(record, picture, detector);
+  };
+}
+
+Result<std::function<Result<Json>()>> prepare_channels(Parameters& parameters, const Config& config) {
+  const Result<LinkRange> links = links_in(parameters, config.detector);
+  PLUCK_TRY(links);
+  return [&config, links = *links] {
+    return read_channels(config, {{links}}).map([&](const std::vector<LinkFigures>& all) {
+      return channels_json(all, config);
+    });
   };
 }
 

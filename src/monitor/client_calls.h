@@ -20,6 +20,9 @@ Result<ClientJob> prepare_picture(Parameters& parameters);
 /// A picture of the newest samples of a module or a link.
 using PeekJob = std::function<Result<nlohmann::json>(PeekClient&)>;
 Result<PeekJob> prepare_peek(Parameters& parameters, const Geometry& detector);
+/// The figures of each channel of a module or a link. `config` must outlive the job.
+Result<std::function<Result<nlohmann::json>()>> prepare_channels(Parameters& parameters,
+                                                                 const Config& config);
 /// The monitor's own clock, which the overview tells the page.
 int64_t steady_ms();
 /// It names the run that it means, so a page that is out of date cannot stop another one. It also says when

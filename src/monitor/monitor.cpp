@@ -67,6 +67,7 @@ bool Monitor::on_message(Peer peer, const Message& message) {
 Report Monitor::report(const Activity& recent) const {
   Report report{
       .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(recent), .alarms = losses_.alarms()};
+  std::ranges::move(waiting_runs_.metrics(report.clock), std::back_inserter(report.metrics));
   report.metrics.push_back({std::string(age_metric), seconds(world_.now() - started_at_)});
   report.metrics.push_back({std::string(starting_metric), start_ended_at_ ? 0.0 : 1.0});
   if (start_ended_at_) {
@@ -136,6 +137,7 @@ void Monitor::finish_poll() {
     trends_.add(polled_at_, *status_);
   }
   losses_.add(*status_);
+  waiting_runs_.add(*status_);
   tell_lost_records();
   if (aftermath_.symptoms().any()) {
     aftermath_.follow(world_.now(), alarms_with(trends_.latest()));

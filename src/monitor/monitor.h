@@ -9,6 +9,7 @@
 #include "monitor/alarm_recorder.h"
 #include "monitor/loss_watch.h"
 #include "monitor/trends.h"
+#include "monitor/waiting_runs.h"
 #include "net/socket_world.h"
 
 namespace pluck {
@@ -50,6 +51,7 @@ class Monitor final : public Machine {
   std::optional<ClusterStatus> status_;
   Trends trends_;
   LossWatch losses_;
+  WaitingRuns waiting_runs_{config_};
   std::map<Peer, std::shared_ptr<const LostRecords>> told_;  ///< Over the present connections.
   Aftermath aftermath_;
   Logbook& book_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "log/reserve.h"
+#include "log/volumes.h"
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
 #include "monitor/recording.h"
@@ -24,9 +25,16 @@ Json run_json(const LogState* state) {
     return nullptr;
   }
   const RunCounts& counts = state->counts;
-  return {{"number", state->run.value},    {"phase", name_of(state->phase)},  {"accepted", counts.accepted},
-          {"saved", counts.saved},         {"incomplete", counts.incomplete}, {"refused", counts.refused},
-          {"next", next_run(*state).value}};
+  Json offsets = Json::array();
+  for (const RunsOffset& each : state->clock_offsets) {
+    offsets.push_back({{"first_run", each.first_run.value}, {"ns", each.offset.count()}});
+  }
+  const uint64_t moves = uint64_t{length_of(whole_runs_in(state->volumes.archived))} +
+                         length_of(state->released) + length_of(state->archived);
+  return {
+      {"number", state->run.value},     {"phase", name_of(state->phase)},      {"accepted", counts.accepted},
+      {"saved", counts.saved},          {"incomplete", counts.incomplete},     {"refused", counts.refused},
+      {"next", next_run(*state).value}, {"clock_offsets", std::move(offsets)}, {"moves", moves}};
 }
 
 Json leader_json(const ClusterStatus& status, const Config& config) {
@@ -127,8 +135,8 @@ std::string_view node_state(const ClusterStatus& status, const Node& node) {
 
 Json roles_json(const ClusterStatus& status, const Config& config) {
   Json roles = Json::array();
-  for (const Role role :
-       {Role::trigger, Role::etcd, Role::builder, Role::storage, Role::archiver, Role::readout}) {
+  for (const Role role : {Role::trigger, Role::etcd, Role::builder, Role::storage, Role::archiver,
+                          Role::readout, Role::finder}) {
     Json states = Json::array();
     for (const Node& node : config.nodes_of(role)) {
       states.push_back(node_state(status, node));

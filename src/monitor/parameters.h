@@ -24,6 +24,7 @@ class Parameters {
   /// Like integer(), but its absence is a fault too.
   int64_t required(const std::string& name, int64_t least, int64_t most);
   /// Nanoseconds, or a date and time as in RFC 3339.
+  Duration clock_offset() const { return clock_offset_; }
   std::optional<DetectorTime> time(const std::string& name);
 
   const Result<>& check() const { return verdict_; }

@@ -25,7 +25,8 @@ Result<uint64_t> count_triggers(Client& client, const RunInfo& run) {
   for (uint64_t absent = max_trigger_number + 1; absent - present > 1;) {
     const uint64_t middle = std::midpoint(present, absent);
     bool is_found = false;
-    const RecordQuery query{.numbers = {{{middle, middle + 1}}}, .unsaved = RecordQuery::Unsaved::include};
+    const RecordQuery query{
+        .numbers = {{{middle, middle + 1}}}, .unsaved = RecordQuery::Unsaved::include, .as_saved = true};
     Losses losses;
     PLUCK_TRY(client.read_records(
         run, query,
@@ -102,7 +103,7 @@ Result<std::vector<RunNumber>> runs_for(Client& client, const Search& search) {
     return std::vector{*search.run};
   }
   if (search.query.time) {
-    return runs_to_search(client, {.time = search.query.time});
+    return runs_to_search(client, {.time = search.query.time, .dates = search.query.dates});
   }
   return client.head().map([](const Head& head) {
     std::vector<RunNumber> runs;

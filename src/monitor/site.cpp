@@ -85,6 +85,9 @@ Async<HttpResponse> Site::answer(HttpRequest request) {
     });
     co_return co_await run(peeking_, std::move(job));
   }
+  if (route == "GET /api/channels") {
+    co_return co_await run(inquiring_, prepare_channels(*parameters, config_));
+  }
   if (route == "POST /api/run") {
     co_return co_await call(control_, prepare_control(*parameters));
   }

@@ -41,6 +41,7 @@ class Site {
   std::unique_ptr<PeekClient> peek_client_;  ///< For the thread of `peeking_`, from its first job on.
   Worker reading_{.room = 8};
   Worker peeking_{.room = 8};
+  Worker inquiring_{.room = 8};
   Worker control_{.room = 1};  ///< A command that waited its turn might take effect when nobody expects it.
 };
 

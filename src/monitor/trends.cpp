@@ -173,14 +173,28 @@ void Trends::set_off_exclusions(Activity& step) {
   excused_ = rise(step.counts.incomplete, excused_);
 }
 
+/// Until a run has a rate of its own it has the one from before, if it has been seen to go on at that. Its
+/// first poll is partly of the time before.
+double Trends::usual_rate() const {
+  std::vector<double> rates(usual_rates_.begin(), usual_rates_.end());
+  if (rates.size() >= polls_for_usual_rate) {
+    std::ranges::sort(rates);
+    return rates[rates.size() / 2];
+  }
+  const auto goes_on = [this](double rate) { return rate >= earlier_rate_ / 2; };
+  return (fallen_from_ || rates.size() >= recent_.size()) &&
+                 std::ranges::any_of(rates | std::views::drop(1), goes_on)
+             ? earlier_rate_
+             : 0;
+}
+
 /// A slow source, such as a pulser, would hide the death of the main one. A fallen rate never becomes usual.
 void Trends::follow_rate() {
   const auto rate_in = [](const Activity& time) {
     return time.rate(time.counts.accepted + time.counts.refused);
   };
-  std::vector<double> rates(usual_rates_.begin(), usual_rates_.end());
-  std::ranges::sort(rates);
-  const double usual = rates.size() < polls_for_usual_rate ? 0 : rates[rates.size() / 2];
+  const double usual = usual_rate();
+  earlier_rate_ = usual > 0 || usual_rates_.size() >= polls_for_usual_rate ? usual : earlier_rate_;
   if (usual >= least_usual_hz && rate_in(recent()) < fallen_share * usual) {
     fallen_from_ = usual;
     return;

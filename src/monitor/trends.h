@@ -110,6 +110,7 @@ class Trends {
   RunCounts take_counts(const LogState& state, bool is_leaders);
   void take_tallies(Activity& step, const TriggerStatus& leader);
   void set_off_exclusions(Activity& step);
+  double usual_rate() const;
   void follow_rate();
   void read_disks(Instant now, const ClusterStatus& status);
   void read_inflow(Instant now, const ClusterStatus& status);
@@ -129,6 +130,7 @@ class Trends {
   /// Of decisions, at this run's last polls before any fall.
   std::deque<double> usual_rates_;
   std::optional<double> fallen_from_;
+  double earlier_rate_ = 0;                          ///< The last that was usual, in any run.
   std::map<NodeId, std::optional<double>> written_;  ///< By each storage node, at the last poll.
   /// The bytes that all storage nodes have written, at each poll of the last minute.
   std::deque<std::pair<Instant, double>> all_written_;

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration least_dial_pause = 50ms;
 /// With many nodes down, this holds a process to about 2,000 attempts a second.
 constexpr Duration dial_pause_per_node = 500us;
+/// A client that has been turned away by all its nodes for this long pauses for a tenth of the further time.
+constexpr Duration longest_takeover = 2s;
+constexpr Duration longest_idle_pause = 1s;
 constexpr Duration refused_pause = 500ms;
 constexpr Duration warning_interval = 5s;
 constexpr Duration trial_interval = 2s;
@@ -145,6 +148,7 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
   }
   while (!is_forgotten(peer, numbering)) {
     const Config* const greeted_with = config_;
+    const Instant began = std::chrono::steady_clock::now();
     Tcp::socket socket(io_);
     HandshakeOutcome outcome;
     // Readers may have filled the queues on the way. All others need a healed path back in use at once.
@@ -179,8 +183,14 @@ Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_
       dialled_.erase(peer);
       co_return;
     }
-    const Duration down_for = std::chrono::steady_clock::now() - since;
-    co_await sleep_for(outcome.objection.empty() ? dial_pause(down_for) : refused_pause);
+    const Instant now = std::chrono::steady_clock::now();
+    const Duration down_for = now - since;
+    // A dial that got no answer has taken its time already.
+    const bool is_cluster_down = !self_ && dialling_ >= std::ssize(dialled_);
+    const Duration rest =
+        is_cluster_down ? std::min((down_for - longest_takeover) / 10, longest_idle_pause) - (now - began)
+                        : 0ns;
+    co_await sleep_for(std::max(rest, outcome.objection.empty() ? dial_pause(down_for) : refused_pause));
   }
   --dialling_;
 }

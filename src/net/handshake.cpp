@@ -40,7 +40,7 @@ decltype(Greeting::settings) settings_of(const Config& config) {
     return {};  // A program that asks what the configuration is.
   }
   std::vector<Role> roles;
-  std::ranges::transform(config.nodes, std::back_inserter(roles), &Node::role);
+  std::ranges::transform(config.planned_nodes(), std::back_inserter(roles), &Node::role);
   const Simulation& simulation = config.simulation;
   const std::vector sources{digest(config.links.are_simulated()), digest(simulation.seed),
                             digest(simulation.tracks_hz), digest(simulation.waveform_checksum())};

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "core/config.h"
 #include "format/message.h"
 
 namespace pluck {
@@ -24,14 +23,7 @@ struct Setting {
 struct Setup {
   static constexpr MessageKind kind = 4;
   DetectorTime clock;
-  std::vector<Setting> settings;
+  std::vector<Setting> settings;  ///< Only from release 972fa891. Later ones tell them in upkeep.h.
 };
-
-/// The settings that should be the same on every host, apart from those that the handshake insists on.
-std::vector<Setting> shared_settings(const Config& config);
-
-/// Tells which formats a node's program could take, since its greeting only offers the cluster's.
-Setting newest_format_setting();
-FormatVersion newest_format_of(const Setup& setup);
 
 }  // namespace pluck

@@ -24,7 +24,7 @@
 #include "net/network_counts.h"
 #include "net/payload_loans.h"
 #include "net/seats.h"
-#include "net/setup.h"
+#include "net/upkeep.h"
 
 namespace pluck {
 namespace {
@@ -83,8 +83,6 @@ class AsioWorld final : public SocketWorld {
 
   Result<> listen(const Config& config, NodeId self) {
     is_node_ = true;
-    settings_ = shared_settings(config);
-    settings_.push_back(newest_format_setting());
     if (config.node(self).role != Role::trigger) {
       started_with_ = {.shape = shape_of(config),
                        .standing = config.standing,
@@ -334,7 +332,6 @@ class AsioWorld final : public SocketWorld {
     Thread(AsioWorld& parent, const std::string& name)
         : parent_(parent), world_(std::make_unique<AsioWorld>(parent.config_, parent.secret_)) {
       world_->is_node_ = parent.is_node_;
-      world_->settings_ = parent.settings_;
       world_->started_with_ = parent.started_with_;
       world_->started_at_ = parent.started_at_;
       world_->counts_.process = parent.counts_.process;
@@ -386,18 +383,20 @@ class AsioWorld final : public SocketWorld {
     }
 
     bool adopt(Peer accepted) override {
-      PLUCK_CHECK(accepted >= first_accepted_peer && !parent_.is_reading_);
-      const auto removed = parent_.channels_.extract(accepted);
-      if (!removed) {
-        return false;
+      std::shared_ptr<Channel> channel = parent_.move_out(accepted, *world_);
+      if (channel) {
+        post([world = world_.get(), channel] { world->add(channel); });
       }
-      parent_.seats_.remove_visitor(accepted);
-      // The parent's lists keep the old Channel, which now looks closed.
-      auto channel = std::make_shared<Channel>(std::move(*removed.mapped()));
-      channel->paused = channel->is_set_aside = false;
-      channel->connection.move_to(world_->io_);
-      post([world = world_.get(), channel = std::move(channel)] { world->add(channel); });
-      return true;
+      return channel != nullptr;
+    }
+
+    void give_back(Peer adopted, Work then) override {
+      post_back([this, channel = world_->move_out(adopted, parent_), then = std::move(then)]() mutable {
+        if (channel) {
+          parent_.add(channel);
+        }
+        then();
+      });
     }
 
    private:
@@ -413,6 +412,20 @@ class AsioWorld final : public SocketWorld {
     std::shared_ptr<bool> has_stopped_ = std::make_shared<bool>(false);
     std::thread thread_;
   };
+
+  /// Null if it is not open. This world's lists keep the old Channel, which now looks closed.
+  std::shared_ptr<Channel> move_out(Peer accepted, AsioWorld& to) {
+    PLUCK_CHECK(accepted >= first_accepted_peer && !is_reading_);
+    const auto removed = channels_.extract(accepted);
+    if (!removed) {
+      return nullptr;
+    }
+    seats_.remove_visitor(accepted);
+    auto channel = std::make_shared<Channel>(std::move(*removed.mapped()));
+    channel->paused = channel->is_set_aside = false;
+    channel->connection.move_to(to.io_);
+    return channel;
+  }
 
   void enqueue(Branch::Work work) {
     const std::scoped_lock lock(posted_mutex_);
@@ -547,7 +560,7 @@ class AsioWorld final : public SocketWorld {
       if (message.kind == NoSeat::kind) {
         on_no_seat(channel->peer);
       } else if (is_node_ && message.kind == AskSetup::kind) {
-        send(channel->peer, Setup{clock(), settings_}, {&message.payload, 1});
+        setup_desk_.answer(channel->peer, message.payload);
       } else if (started_with_ && message.kind == AskConfiguration::kind) {
         send(channel->peer, *started_with_);
       } else if (!answer_with_counts(channel->peer, message) &&
@@ -624,8 +637,7 @@ class AsioWorld final : public SocketWorld {
   Seats seats_;
   bool is_node_ = false;
   bool needs_seats_ = false;
-  std::optional<std::string> lends_on_;  ///< The host whose nodes may borrow payloads.
-  std::vector<Setting> settings_;
+  std::optional<std::string> lends_on_;             ///< The host whose nodes may borrow payloads.
   std::optional<KnownConfiguration> started_with_;  ///< Trigger nodes know more, and answer for themselves.
   std::mt19937_64 generator_ = seeded_generator();
   Instant started_at_ = std::chrono::steady_clock::now();
@@ -653,6 +665,7 @@ class AsioWorld final : public SocketWorld {
   std::vector<Branch::Work> posted_;
   std::optional<asio::thread_pool> workers_;
   std::optional<asio::thread_pool> lone_worker_;
+  SetupDesk setup_desk_{*this};
 };
 
 }  // namespace

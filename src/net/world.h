@@ -59,7 +59,7 @@ class World;
 /// A further World of a process, with a thread of its own. It has its parent's clocks, dials connections of
 /// its own, and accepts none. The two machines share nothing that changes, and talk through two queues.
 ///
-/// Only the parent's thread may call it, but for post_back(). It must not outlive the parent.
+/// Only the parent's thread may call it, but for post_back() and give_back(). It must not outlive the parent.
 class Branch {
  public:
   using Work = absl::AnyInvocable<void()>;
@@ -82,6 +82,9 @@ class Branch {
   /// machine gets on_open before any later work, and the parent's hears no more of it. False if it is not
   /// open. Not for calls from Machine::on_message.
   virtual bool adopt(Peer accepted) = 0;
+  /// The reverse, on the branch's thread. The parent's machine gets on_open, if the connection was open, and
+  /// `then` runs as after post_back(), before anything is read from it.
+  virtual void give_back(Peer adopted, Work then) = 0;
 };
 
 /// No call to a World calls back into its machine before it returns.

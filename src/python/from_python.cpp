@@ -185,6 +185,15 @@ DetectorTime moment_from(const py::handle& value, const char* field, const Clock
   }));
 }
 
+/// The same for one end of a query's range.
+DetectorTime end_from(const py::handle& value, const char* field, const ClockOffset& clock_offset,
+                      RecordQuery& query, bool& is_dated) {
+  return moment_from(value, field, [&] {
+    is_dated = !py::isinstance<py::str>(value) || is_date(text_from(value, field));
+    return query.dates.clock_offset = clock_offset();
+  });
+}
+
 void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& between,
                  const ClockOffset& clock_offset) {
   if (!links.is_none()) {
@@ -198,8 +207,10 @@ void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& 
   }
   if (!between.is_none()) {
     std::vector<DetectorTime> times;
-    for_each_in(between, "between",
-                [&](py::handle value) { times.push_back(moment_from(value, "between", clock_offset)); });
+    for_each_in(between, "between", [&](py::handle value) {
+      times.push_back(
+          end_from(value, "between", clock_offset, query, query.dates.of_excerpt.at(times.size() % 2)));
+    });
     if (times.size() != 2 || times[1] <= times[0]) {
       throw Failure(bad_input("between must be a time and a later one").value());
     }
@@ -219,13 +230,16 @@ RangeSet<uint64_t> places_from(const py::handle& values, const char* field, cons
 }
 
 /// An empty list names no link, while None for both names all.
+RangeSet<LinkId> chosen_links(py::handle given_links, py::handle given_modules, const Geometry& detector) {
+  const RangeSet<uint64_t> links = places_from(given_links, "links", "a link");
+  const RangeSet<uint64_t> modules = places_from(given_modules, "modules", "a module");
+  const bool names_any =
+      !links.empty() || !modules.empty() || (given_links.is_none() && given_modules.is_none());
+  return names_any ? or_raise(links_to_peek_at(modules, links, detector)) : RangeSet<LinkId>();
+}
+
 PeekRequest peek_from(const py::tuple& region, const Config& config) {
-  const RangeSet<uint64_t> links = places_from(region[3], "links", "a link");
-  const RangeSet<uint64_t> modules = places_from(region[4], "modules", "a module");
-  PeekRequest request;
-  if (!links.empty() || !modules.empty() || (region[3].is_none() && region[4].is_none())) {
-    request.links = or_raise(links_to_peek_at(modules, links, config.detector));
-  }
+  PeekRequest request{chosen_links(region[3], region[4], config.detector)};
   const Duration before{integer_from<int64_t>(region[1], "before")};
   const Duration after{integer_from<int64_t>(region[2], "after")};
   if (before < 0ns || after < 0ns) {
@@ -261,6 +275,14 @@ std::vector<PeekRequest> peeks_from(const py::list& regions, const Config& confi
   return requests;
 }
 
+HitRequest hit_request_from(const py::handle& links, const py::handle& modules, const py::handle& begin,
+                            const py::handle& end, const Config& config) {
+  const ClockOffset offset = [&] { return config.links.clock_offset; };
+  return {chosen_links(links, modules, config.detector),
+          begin.is_none() ? std::nullopt : std::optional(moment_from(begin, "begin", offset)),
+          end.is_none() ? std::nullopt : std::optional(moment_from(end, "end", offset))};
+}
+
 std::vector<Decision> decisions_from(const py::list& decisions) {
   const DecisionReader reader;
   std::vector<Decision> result;
@@ -280,13 +302,18 @@ RecordQuery query_from(const py::handle& query, const py::handle& links, const p
     }
   };
   TimeRange time{{}, DetectorTime::max()};
-  if_set("begin", [&](py::handle value) { time.begin = moment_from(value, "begin", clock_offset); });
-  if_set("end", [&](py::handle value) { time.end = moment_from(value, "end", clock_offset); });
+  std::array<bool, 2>& are_dates = result.dates.of_time;
+  if_set("begin", [&](py::handle value) {
+    time.begin = end_from(value, "begin", clock_offset, result, are_dates[0]);
+  });
+  if_set("end",
+         [&](py::handle value) { time.end = end_from(value, "end", clock_offset, result, are_dates[1]); });
   if (time.end < time.begin) {
     throw Failure(bad_input("end is before begin").value());
   }
   if_set("at", [&](py::handle value) {
-    time.begin = moment_from(value, "at", clock_offset);
+    time.begin = end_from(value, "at", clock_offset, result, are_dates[0]);
+    are_dates[1] = are_dates[0];
     time.end = std::min(time.begin, DetectorTime::max() - 1ns) + 1ns;
   });
   if (time != TimeRange{{}, DetectorTime::max()}) {

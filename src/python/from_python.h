@@ -4,6 +4,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include "client/hit_batch.h"
 #include "core/config.h"
 #include "records/peek.h"
 
@@ -23,6 +24,9 @@ RecordQuery query_from(const py::handle& query, const py::handle& links, const p
                        const ClockOffset& clock_offset);
 /// From a list of pluck.Region. Unlike decisions they are judged here, and `bytes` gets their size.
 std::vector<PeekRequest> peeks_from(const py::list& regions, const Config& config, uint64_t& bytes);
+/// Each may be None.
+HitRequest hit_request_from(const py::handle& links, const py::handle& modules, const py::handle& begin,
+                            const py::handle& end, const Config& config);
 RunNumber run_from(const py::handle& run);
 
 }  // namespace pluck

@@ -9,6 +9,7 @@
 #include "output/livetime_json.h"
 #include "python/batch_peeker.h"
 #include "python/from_python.h"
+#include "python/hit_stream.h"
 #include "python/process_bound.h"
 #include "python/query_options.h"
 #include "python/to_python.h"
@@ -206,4 +207,5 @@ PYBIND11_MODULE(_native, module) {
   pluck::bind_stream<pluck::FollowStream>(module, "FollowStream", &pluck::open_follower);
   pluck::bind_submitter(module);
   pluck::bind_peeker(module);
+  pluck::bind_hit_stream(module);
 }

@@ -1,6 +1,7 @@
 #include "python/query_options.h"
 
 #include "output/text.h"
+#include "records/dates.h"
 
 namespace pluck {
 
@@ -9,12 +10,15 @@ std::pair<std::vector<std::string>, std::string> as_options(const RecordQuery& q
   const auto add = [&](std::string_view name, const auto& value) {
     options.push_back(fmt::format("--{}={}", name, value));
   };
+  const auto as_given = [&](DetectorTime time, bool is_date) {
+    return is_date ? in_utc(time, query.dates.clock_offset) : fmt::to_string(nanoseconds(time));
+  };
   if (!query.numbers.empty()) {
     add("triggers-from", "-");
   }
   if (query.time) {
-    add("from", nanoseconds(query.time->begin));
-    add("to", nanoseconds(query.time->end));
+    add("from", as_given(query.time->begin, query.dates.of_time[0]));
+    add("to", as_given(query.time->end, query.dates.of_time[1]));
   }
   for (const ModuleId module : query.modules) {
     add("module", module);
@@ -35,8 +39,8 @@ std::pair<std::vector<std::string>, std::string> as_options(const RecordQuery& q
     add("links", links);
   }
   if (const TimeRange between = query.excerpt.between; between != Excerpt::all_time) {
-    options.insert(options.end(), {"--between", fmt::to_string(nanoseconds(between.begin)),
-                                   fmt::to_string(nanoseconds(between.end))});
+    options.insert(options.end(), {"--between", as_given(between.begin, query.dates.of_excerpt[0]),
+                                   as_given(between.end, query.dates.of_excerpt[1])});
   }
   return {options,
           fmt::to_string(fmt::join(

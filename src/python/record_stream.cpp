@@ -16,6 +16,7 @@ constexpr Duration ask_for_head_every = 50ms;
 RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
   query.unsaved = options.follow ? RecordQuery::Unsaved::stop : RecordQuery::Unsaved::skip;
   query.with_packs = options.with_samples;
+  query.as_saved = options.with_samples && !query.incomplete;  // Reading the samples finds any loss.
   return query;
 }
 
@@ -68,7 +69,8 @@ RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, Re
       watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
       query_(for_stream(std::move(query), options)),
-      scan_(client_->blobs_of(run_), run_, query_) {
+      scan_(client_->blobs_of(run_), query_.as_saved ? run_ : or_raise(client_->with_all_suspects(run_)),
+            query_) {
   or_raise(query_.check_fits(run_));
   if (options.with_samples) {
     or_raise(check_not_released(run_));
@@ -77,13 +79,14 @@ RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, Re
 
 std::vector<StreamedRecord> RecordStream::next_batch() {
   std::vector<Record> batch = gather();
-  while (batch.empty() && watch_ && (!watch_->has_stopped() || !scan_.awaited_dumps().empty())) {
+  while (batch.empty() && watch_ && (!watch_->has_stopped() || !scan_.entries().awaited_dumps().empty())) {
     await_later_head();
     batch = gather();
   }
   if (batch.empty()) {
-    losses_.add(scan_.take_losses());
+    losses_.add(scan_.entries().take_losses());
     note_lost_tail();
+    or_raise(scan_.has_missed_packs() ? client_->check_still_stored(run_) : Result<>());
     or_raise(check_whole(run_, losses_));
     or_raise(Result<>(fits_));
     or_raise(Result<>(has_all_gaps_));
@@ -138,7 +141,7 @@ void RecordStream::await_later_head() {
   const Instant ask_at = deadline_after(ask_for_head_every);
   client_->work_until([&] { return std::chrono::steady_clock::now() >= ask_at; });
   or_raise(watch_->refresh());
-  scan_.continue_to(watch_->run().head);
+  scan_.entries().continue_to(watch_->run().head);
 }
 
 FollowStream::FollowStream(std::shared_ptr<ReadTarget> target, RecordQuery query, FollowOptions options,

@@ -3,6 +3,7 @@
 #include "client/record_follower.h"
 #include "python/sample_arrays.h"
 #include "python/waiting.h"
+#include "records/later_losses.h"
 
 namespace pluck {
 
@@ -34,7 +35,7 @@ class RecordStream {
   std::optional<RunWatch> watch_;
   RunInfo run_;
   RecordQuery query_;
-  RecordScan scan_;
+  CheckedScan scan_;
   std::optional<Record> rest_;  ///< Of the one that is being given in parts.
   BatchSamples samples_{*client_};
   Losses losses_;

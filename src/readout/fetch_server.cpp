@@ -54,7 +54,7 @@ void FetchServer::serve(Peer peer, Fetch fetch) {
   ++counts_.requests;
   const Instant now = world_.now();
   const size_t parked_before = parked_.size();
-  attempt({peer, std::move(fetch), now + max_fetch_wait}, now);
+  attempt({peer, std::move(fetch), now}, now);
   counts_.parked += parked_.size() - parked_before;
 }
 
@@ -81,11 +81,11 @@ void FetchServer::attempt(Request request, Instant now) {
   Instant retry = now;
   reply_.pieces.clear();
   for (const Piece& piece : request.fetch.pieces) {
-    const std::optional<Duration> wait = passes_.may_give(piece.ranges, request.fetch.epoch)
-                                             ? time_to_wait(piece, request.fetch.overdue, now)
-                                             : max_fetch_wait / 10;
+    const bool may_give = passes_.may_give(piece.ranges, request.fetch.epoch);
+    const std::optional<Duration> wait =
+        may_give ? time_to_wait(piece, request.fetch.overdue, now) : max_fetch_wait / 10;
     reply_.pieces.push_back(wait ? std::nullopt : std::optional(PieceContents{}));
-    if (wait && *wait <= request.deadline - now) {
+    if (wait && *wait <= request.arrived + (may_give ? longest_wait_for(piece) : max_fetch_wait) - now) {
       retry = std::max(retry, now + *wait);
     }
   }
@@ -93,8 +93,18 @@ void FetchServer::attempt(Request request, Instant now) {
     parked_ranges_ += count_ranges(request.fetch);
     parked_.emplace(retry, std::move(request));
   } else {
+    reply_.waited = now - request.arrived;
     answer(request);
   }
+}
+
+/// A job that waits holds up all of its triggers. If nearly all links have got that far, few of those need
+/// the late ones. Otherwise it costs less than a retry.
+Duration FetchServer::longest_wait_for(const Piece& piece) {
+  const SampleIndex end = std::ranges::max(piece.ranges, {}, &SampleRange::end).end;
+  const auto punctual =
+      std::ranges::count_if(links_.all(), [end](const ServedLink& link) { return link.answerable() >= end; });
+  return 8 * punctual >= 7 * std::ssize(links_.all()) ? max_straggler_wait : max_fetch_wait;
 }
 
 /// The end of the last range that is worth waiting for, on a link or a host that has reached this time. If

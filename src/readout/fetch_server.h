@@ -14,6 +14,8 @@ namespace pluck {
 
 /// The longest that a fetch waits before the answer is "not yet".
 inline constexpr Duration max_fetch_wait = 100ms;
+/// The same for a link that nearly all of the node's others have left behind.
+inline constexpr Duration max_straggler_wait = 20ms;
 /// The most ranges that waiting fetches have in all. A fetch that would pass it is answered at once.
 inline constexpr size_t max_parked_ranges = 1U << 17;
 
@@ -54,10 +56,11 @@ class FetchServer {
   struct Request {
     Peer peer;
     Fetch fetch;
-    Instant deadline;
+    Instant arrived;
   };
 
   void attempt(Request request, Instant now);
+  Duration longest_wait_for(const Piece& piece);
   SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
   Bytes read_raw(const Fetch& fetch, uint64_t most_bytes);

@@ -29,6 +29,10 @@ std::optional<Result<DumpGapSearch::Found>> DumpGapSearch::poll() {
 }
 
 Result<> check_has_all_gaps(const RunInfo& run, const Record& record) {
+  if (record.is_suspect && run.released && record.saved && record.complete()) {
+    return loss("record {} of run {} may have lost samples before its release, and only its exports tell",
+                record.number(), run.number);
+  }
   if (!record.dump || !record.dump->has_more_gaps) {
     return {};
   }

@@ -173,7 +173,7 @@ class DumpReader final : public SampleReader {
   void begin_survey(const SampleSink& sink) {
     pass_ = &survey_;
     const Record& dump = waiting_.front();
-    if (dump.sample_bytes(detector_) <= sink.largest_survey()) {
+    if (dump.is_suspect || dump.sample_bytes(detector_) <= sink.largest_survey()) {
       cut(slices_of(dump, detector_));
     }
   }

@@ -54,7 +54,8 @@ class LostPackReader final : public SampleReader {
         }
       }
     }
-    if (missing.size() > record.missing.size()) {
+    // A CheckedScan may have listed them already.
+    if (missing.size() > record.missing.size() || has_lost_samples(record)) {
       damaged_.add({record.number(), record.number() + 1});
     }
     merge_gaps(missing);

@@ -50,6 +50,11 @@ RangeSet<uint64_t> set_of(std::vector<Range<uint64_t>> ranges) {
 
 }  // namespace
 
+bool is_date(std::string_view text) {
+  int64_t count = 0;
+  return !absl::SimpleAtoi(for_absl(text), &count);
+}
+
 Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset) {
   if (int64_t count = 0; absl::SimpleAtoi(for_absl(text), &count)) {
     return detector_time(count);

@@ -11,6 +11,8 @@ namespace pluck {
 /// Detector nanoseconds, or ISO 8601 with a zone, in which a space may stand for the T. Such a date is on the
 /// hosts' clocks, of which detector time is `clock_offset` ahead.
 Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset = {});
+/// For a text that parse_time() takes: whether it is no count of nanoseconds. See RecordQuery::dates.
+bool is_date(std::string_view text);
 
 /// A number, or an inclusive range such as "1-500".
 Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most = INT64_MAX);

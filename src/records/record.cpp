@@ -167,6 +167,25 @@ bool RecordQuery::may_match(const RangeSet<DetectorTime>& windows) const {
          (excerpt.between == Excerpt::all_time || windows.overlaps(excerpt.between));
 }
 
+RecordQuery RecordQuery::with_clock_offset(Duration offset) const {
+  const Duration later = offset - dates.clock_offset;
+  const auto move = [later](TimeRange& range, std::array<bool, 2> are_dates) {
+    for (const auto& [end, is_date] : {std::pair(&range.begin, are_dates[0]), {&range.end, are_dates[1]}}) {
+      if (is_date) {
+        *end = std::max(DetectorTime{},
+                        std::min(*end, DetectorTime::max() - std::max(later, Duration{})) + later);
+      }
+    }
+  };
+  RecordQuery query = *this;
+  if (query.time) {
+    move(*query.time, dates.of_time);
+  }
+  move(query.excerpt.between, dates.of_excerpt);
+  query.dates.clock_offset = offset;
+  return query;
+}
+
 RecordQuery RecordQuery::from(uint64_t first) const {
   const RangeSet<uint64_t> later{{{first, max_trigger_number + 1}}};
   RecordQuery rest = *this;

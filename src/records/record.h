@@ -1,6 +1,7 @@
 // A record as readers see it, and the ways to ask for one.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -47,6 +48,18 @@ class LatestArchive {
   std::shared_ptr<const InArchive> archive_;
 };
 
+/// The numbers of a run's records that may have lost samples since they were saved, which their entries
+/// cannot tell.
+struct LaterLosses {
+  RangeSet<uint64_t> suspects;  ///< Their packs tell, unless the run is released.
+  RangeSet<uint64_t> damaged;   ///< Those of them that lacked samples when they left the storage nodes.
+  /// Whether all others are checked too, except dumps that are too large for a quick survey.
+  bool doubts_all = false;
+  /// Where there may be more suspects. Reader::with_all_suspects() asks there.
+  bool is_monitor_unasked = false;
+  bool are_manifests_unread = false;
+};
+
 /// What a reader needs to know of a run, as of one head of the log.
 struct RunInfo {
   RunNumber number;
@@ -68,6 +81,8 @@ struct RunInfo {
   std::shared_ptr<const LatestArchive> latest_archive;  ///< Of the Client that found it, if one did.
   /// The numbers of its dumps that are not saved yet. They may gain their records after it has stopped.
   RangeSet<uint64_t> open_dumps;
+  LaterLosses later_losses;
+  Duration clock_offset{};  ///< How far detector time was ahead of dates when it began.
 
   bool stands_alone() const { return archive && archive->stands_alone; }
   LogPosition position() const { return lineage.position(head_place); }
@@ -125,6 +140,7 @@ struct Record {
   std::shared_ptr<const PageBody> lists_in;
   Excerpt excerpt;  ///< The query's. All the other members are those of the whole record.
   std::shared_ptr<const DumpEntry> dump;  ///< Of a saved dump. Its manifests stand in place of `packs`.
+  bool is_suspect = false;                ///< As in LaterLosses. Such a dump is surveyed whatever its size.
 
   bool is_dump() const { return accepted.decision.dump; }
   uint64_t number() const { return number_of(accepted.trigger); }
@@ -165,14 +181,25 @@ struct RecordQuery {
   ModuleList modules;             ///< It has one of these.
   std::optional<std::string> type;
   std::optional<std::string> key;
-  bool incomplete = false;  ///< It was saved with gaps.
+  bool incomplete = false;  ///< It has gaps.
   /// It has some of these links, and some of this time. No other samples of it are read.
   Excerpt excerpt;
   Unsaved unsaved = Unsaved::skip;
   /// Whether the records name their packs, which only their samples need. On many hosts each has dozens.
   bool with_packs = true;
   std::optional<bool> dump;  ///< It is a dump, or it is none.
+  /// Whether records are given as they were saved, whatever they are known to have lost since.
+  bool as_saved = false;
+  /// Which ends of `time` and of the excerpt's were given as dates, and the offset that made times of them.
+  struct Dates {
+    std::array<bool, 2> of_time{};
+    std::array<bool, 2> of_excerpt{};
+    Duration clock_offset{};
+  };
+  Dates dates;
 
+  /// With its dates as the times that they were under that offset. A RecordScan does so for its run.
+  RecordQuery with_clock_offset(Duration offset) const;
   /// Fails if the excerpt names a link that the run's detector does not have.
   Result<> check_fits(const RunInfo& run) const;
   /// By all but `incomplete`.

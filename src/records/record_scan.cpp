@@ -5,6 +5,7 @@
 
 #include "format/codec.h"
 #include "records/entry_checks.h"
+#include "records/later_losses.h"
 
 namespace pluck {
 namespace {
@@ -53,7 +54,8 @@ RunLookup::RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::op
            .released = is_released(head.state, run),
            .lineage = head.state.lineage,
            .head_place = head.place,
-           .open_dumps = open_dumps_of(head.state, run)},
+           .open_dumps = open_dumps_of(head.state, run),
+           .later_losses = later_losses_of(head, run)},
       head_state_(head.state) {
   if (run > RunNumber{0} && run <= latest_) {
     const PageNumber from = run == latest_ ? head.state.run_page : PageNumber{};
@@ -141,7 +143,7 @@ Result<RunInfo> RunLookup::with_start(const RunEvent& restatement) {
 RecordScan::RecordScan(BlobSource& blobs, const RunInfo& run, RecordQuery query)
     : blobs_(blobs),
       run_(run),
-      query_(std::move(query)),
+      query_(query.with_clock_offset(run.clock_offset)),
       triggers_(triggers_of(run.number, query_.numbers)),
       first_page_(run.first_page),
       next_page_(run.first_page),
@@ -319,6 +321,7 @@ std::optional<Record> RecordScan::next() {
       std::optional<Record> record = std::move(held_.front());
       held_.pop_front();
       write_out_lists(*record);
+      record->is_suspect = run_.later_losses.suspects.contains(record->number());
       if (query_.incomplete && record->saved && record->complete()) {
         continue;
       }

@@ -24,6 +24,8 @@ struct RunSummary {
   std::string comment;
   /// If it is known without reading the log: from the earliest of the records' windows to the latest.
   std::optional<TimeRange> windows;
+  std::optional<Duration> clock_offset;  ///< As in RunInfo.
+  uint64_t bytes = 0;                    ///< Of samples that were fetched, if the log still tells.
 };
 
 constexpr std::string_view name_of(RunSummary::Samples samples) {

@@ -245,8 +245,16 @@ std::unique_ptr<SharedFile> SharedFile::find(const Config& config, uint32_t read
   return file->descriptor_ >= 0 ? std::move(file) : nullptr;
 }
 
-Result<> SharedFile::map(uint64_t size) {
-  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+std::unique_ptr<SharedFile> SharedFile::map_to_read(const Config& config, uint32_t readout,
+                                                    const RingLayout& layout) {
+  std::unique_ptr<SharedFile> file = find(config, readout, layout);
+  return file && file->has_identity(layout.identity) && file->map(layout.size, false) ? std::move(file)
+                                                                                      : nullptr;
+}
+
+Result<> SharedFile::map(uint64_t size, bool may_write) {
+  void* const address =
+      ::mmap(nullptr, size, PROT_READ | (may_write ? PROT_WRITE : 0), MAP_SHARED, descriptor_, 0);
   if (address == MAP_FAILED) {
     return system_failure("map", path_);
   }
@@ -339,7 +347,7 @@ void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {
     // An outside source may have been started with another `hold_s` than its readout node has now.
     const auto layout =
         std::make_shared<const HoldLayout>(HoldLayout::of_size(static_cast<uint64_t>(status.st_size), rings));
-    if (holds_->is_block_of(*layout) && holds_->is_reserved() && holds_->map(layout->size)) {
+    if (holds_->has_identity(layout->identity) && holds_->is_reserved() && holds_->map(layout->size)) {
       holds.replace({.memory = holds_->memory_, .owner = holds_, .layout = layout});
     }
   }
@@ -351,11 +359,10 @@ void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {
   }
 }
 
-/// A readout node gives the file its whole size before it marks it with the identity.
-bool SharedFile::is_block_of(const HoldLayout& layout) const {
+/// A file gets its whole size before it is marked with the identity.
+bool SharedFile::has_identity(Checksum wanted) const {
   Checksum identity{};
-  return ::pread(descriptor_, &identity, sizeof identity, 0) == sizeof identity &&
-         identity == layout.identity;
+  return ::pread(descriptor_, &identity, sizeof identity, 0) == sizeof identity && identity == wanted;
 }
 
 /// The file's name depends on credentials that a source may lack, so it is known by its readout node's lock.

@@ -53,6 +53,9 @@ class SharedFile {
                                                   const HoldLayout& layout, std::string_view cluster);
   /// The rings, for keep_if_claimed() alone. It creates, maps and locks nothing. Null if there are none.
   static std::unique_ptr<SharedFile> find(const Config& config, uint32_t readout, const RingLayout& layout);
+  /// The same, but mapped so that they can only be read. Null until a writer or readout node has set them up.
+  static std::unique_ptr<SharedFile> map_to_read(const Config& config, uint32_t readout,
+                                                 const RingLayout& layout);
   SharedFile(const SharedFile&) = delete;
   SharedFile& operator=(const SharedFile&) = delete;
   ~SharedFile();
@@ -91,9 +94,9 @@ class SharedFile {
                                                   uint64_t size, uint64_t reserved);
   Result<> open_and_mark(const HoldLayout& holds);
   Result<> reserve_first(uint64_t bytes) const;
-  Result<> map(uint64_t size);
+  Result<> map(uint64_t size, bool may_write = true);
   bool is_reserved() const;
-  bool is_block_of(const HoldLayout& layout) const;
+  bool has_identity(Checksum wanted) const;
   bool populate(size_t at) const;
   bool has_name() const;
   void follow_holds();

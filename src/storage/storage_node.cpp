@@ -10,6 +10,7 @@
 #include "storage/inspector.h"
 #include "storage/intake.h"
 #include "storage/outage_gate.h"
+#include "storage/page_relay.h"
 #include "storage/page_sweeper.h"
 #include "storage/read_health.h"
 #include "storage/read_queue.h"
@@ -82,6 +83,8 @@ class StorageNode final : public Machine {
       restitution_.on_close(peer);
     } else if (relay_.calls().owns(peer)) {
       relay_.calls().on_close(peer);
+    } else if (pages_.calls().owns(peer)) {
+      pages_.calls().on_close(peer);
     } else if (peer < first_accepted_peer && !blank_guard_.owns(peer)) {
       repair_.value().on_close(peer);
     }
@@ -97,6 +100,9 @@ class StorageNode final : public Machine {
     if (relay_.calls().owns(peer)) {
       return relay_.calls().on_message(peer, message);
     }
+    if (pages_.calls().owns(peer)) {
+      return pages_.calls().on_message(peer, message);
+    }
     if (peer < first_accepted_peer) {
       return repair_.value().on_message(peer, message);
     }
@@ -104,6 +110,7 @@ class StorageNode final : public Machine {
     const auto handle = [&]<class Body>(const Body& body) {
       if constexpr (std::same_as<Body, PutBlob>) {
         intake_.on_blob(peer, message.payload.size(), body.packets_lost);
+        pages_.on_blob(body, message.payload);
         put(peer, body, message.payload);
       } else if constexpr (std::same_as<Body, Compare>) {
         sensible = compare(peer, body);
@@ -114,7 +121,8 @@ class StorageNode final : public Machine {
       }
     };
     return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport,
-                    AskShare, AskShareVia, GetWholeBlob, AskDiskSpeed, AskOriginal>(message, handle) &&
+                    AskShare, AskShareVia, GetWholeBlob, AskDiskSpeed, AskOriginal, PutPageFrom,
+                    GetFreshPage>(message, handle) &&
            sensible;
   }
 
@@ -133,10 +141,10 @@ class StorageNode final : public Machine {
         space_.is_short_of_inodes()) {
       inspector_.list_soon();  // That removes the older stamps.
     }
-    const Instant next =
-        std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
-                  bookmark_.step(), read_health_.step(), next_release_, blank_guard_.step(is_blank()),
-                  report_allocation(), restitution_.step(), next_inquiry, relay_.calls().step()});
+    const Instant next = std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()),
+                                   space_.step(), bookmark_.step(), read_health_.step(), next_release_,
+                                   blank_guard_.step(is_blank()), report_allocation(), restitution_.step(),
+                                   next_inquiry, relay_.calls().step(), pages_.calls().step()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -426,6 +434,10 @@ class StorageNode final : public Machine {
 
   void answer(Peer peer, const AskShareVia& ask) { relay_.pass_on(peer, ask); }
 
+  void answer(Peer peer, const PutPageFrom& order) { pages_.fetch(peer, order); }
+
+  void answer(Peer peer, const GetFreshPage& get) { pages_.answer(peer, get); }
+
   void answer(Peer peer, const AskOriginal& ask) {
     if (!can_read_for(peer)) {
       world_.send(peer, OriginalHeld{ask.request});
@@ -687,6 +699,7 @@ class StorageNode final : public Machine {
   SpaceWatch space_;
   SpeedProbe probe_;
   ShareRelay relay_{world_, config_};
+  PageRelay pages_{world_, config_, std::bind_front(&StorageNode::put, this)};
   SurplusSweeper surplus_{world_,
                           inventory_,
                           orders_,

@@ -11,7 +11,8 @@ Result<Losses> write_index(Reader& reader, const RunInfo& run, const IndexConten
   on_created();
   RecordTables tables(file, run);
   Losses losses;
-  const RecordQuery query{.numbers = triggers, .with_packs = find_lost_samples && !run.released};
+  const RecordQuery query{
+      .numbers = triggers, .with_packs = find_lost_samples && !run.released, .as_saved = true};
   HeaderSink sink([&](const Record& record) { tables.add(record); });
   const auto add = [&](const Record& record) {
     tables.add(record);

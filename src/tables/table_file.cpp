@@ -102,8 +102,11 @@ TableFile::TableFile(const std::filesystem::path& path, Mode mode) : path_(path)
   H5dont_atexit();  // It would close a file that has failed.
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
   const Hdf5Id access = make_file_access();
+  // The same tables give the same bytes.
+  const Hdf5Id creation(H5Pcreate(H5P_FILE_CREATE));
+  H5Pset_obj_track_times(*creation, false);
   errno = 0;
-  file_ = checked(mode == Mode::write ? H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, *access)
+  file_ = checked(mode == Mode::write ? H5Fcreate(path.c_str(), H5F_ACC_EXCL, *creation, *access)
                                       : H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access));
 }
 
@@ -166,6 +169,12 @@ void TableFile::create_dataset(Column& column) {
   const Hdf5Id type = make_type(column.type_);
   const Hdf5Id linking(H5Pcreate(H5P_LINK_CREATE));
   H5Pset_create_intermediate_group(*linking, 1);
+  if (const std::string table = std::filesystem::path(column.path_).parent_path().relative_path();
+      !table.empty() && H5Lexists(file_, table.c_str(), H5P_DEFAULT) <= 0) {
+    const Hdf5Id timeless(H5Pcreate(H5P_GROUP_CREATE));
+    H5Pset_obj_track_times(*timeless, false);
+    const Hdf5Id group(checked(H5Gcreate2(file_, table.c_str(), *linking, *timeless, H5P_DEFAULT)));
+  }
   const Hdf5Id creation(H5Pcreate(H5P_DATASET_CREATE));
   H5Pset_obj_track_times(*creation, false);
   H5Pset_chunk(*creation, rank, chunk.data());

@@ -1,8 +1,8 @@
 #include "trigger/run.h"
 
 #include <ctime>
-#include <thread>
 
+#include "core/cores.h"
 #include "core/free_memory.h"
 #include "etcd/etcd_register.h"
 #include "logbook/logbook_keeper.h"
@@ -29,7 +29,7 @@ Result<> run_trigger(const Config& config, const Node& node) {
   const auto etcd = connect_etcd(**world, config, node.host);
   PLUCK_TRY(etcd);
   const auto wake = [&world] { (*world)->post([] {}); };
-  const uint32_t threads = shard_threads(config, std::thread::hardware_concurrency());
+  const uint32_t threads = shard_threads(config, available_cores());
   LogbookKeeper keeper(**world, config, node);
   const Chronicle chronicle = [&](Occurrence told) {
     LogbookEntry entry = new_entry(std::move(told.kind), std::move(told.text), (*world)->clock());

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "blob/leaders_blob_store.h"
 #include "core/wording.h"
 #include "format/dump_relay.h"
 #include "format/echo_message.h"
 #include "trigger/commit/late_witnesses.h"
+#include "trigger/commit/scribe.h"
 #include "trigger/election/candidacy.h"
 #include "trigger/election/standby.h"
 #include "trigger/election/succession.h"
@@ -22,7 +24,8 @@ class TriggerNode : public Machine {
               StepMeter::ProcessorTime processor_time, std::unique_ptr<PageArchive> archive,
               const Chronicle* chronicle, OwnHost host)
       : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
-        blobs_(BlobStore::create(world, config)),
+        scribe_(world),
+        blobs_(make_leaders_blob_store(world, config, self)),
         archive_(std::move(archive)),
         builders_(world, config),
         seats_(world, config, builders_, shard_threads, processor_time),
@@ -35,8 +38,9 @@ class TriggerNode : public Machine {
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
         context_{
-            reception_, etcd, *blobs_,   builders_,           seats_,    notes_,          late_witnesses_,
-            config,     self, *archive_, succession_.named(), chronicle, host.free_memory},
+            reception_, etcd, *blobs_,   builders_,           seats_,    notes_,           late_witnesses_,
+            config,     self, *archive_, succession_.named(), chronicle, host.free_memory, &reception_,
+            &scribe_},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         knock_(std::move(host.knock)),
@@ -168,9 +172,9 @@ class TriggerNode : public Machine {
     if (slowness_.has_slow_paths()) {
       context_.etcd.avoid_own_host();
     }
-    succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt, reception_.is_any_hung());
-    due = std::min(
-        due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect() || reception_.is_any_hung()));
+    scribe_.watch();
+    succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt, hang());
+    due = std::min(due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect() || hang()));
     if (const bool is_refused = standby_ && standby_->exit_watch().is_refused();
         !std::exchange(was_refused_, is_refused) && is_refused) {
       seats_.connect();
@@ -179,6 +183,13 @@ class TriggerNode : public Machine {
     late_witnesses_.step();
     return std::min({due, notes_.step(), blobs_->step(),
                      colleagues_.step(std::bind_front(&Succession::probe_for, &succession_))});
+  }
+
+  std::optional<std::string_view> hang() const {
+    if (reception_.is_any_hung()) {
+      return "its thread for clients stands still";
+    }
+    return scribe_.is_hung() ? std::optional("its thread for the log stands still") : std::nullopt;
   }
 
   bool is_serving() const { return leader_ && leader_->is_serving() && !leader_->is_deposed(); }
@@ -308,8 +319,8 @@ class TriggerNode : public Machine {
   void answer(Peer peer, const Probe& probe) {
     Fitness fitness = candidacy_.on_probe(probe, standby_.get(), [this] { return seats_.connect(); });
     fitness.pace = slowness_.own();
-    if (reception_.is_any_hung()) {
-      fitness.obstacle = hung_porter;
+    if (const std::optional<std::string_view> obstacle = hang()) {
+      fitness.obstacle = *obstacle;
     }
     if (probe.audition != 0 && standby_) {
       pace_.begin_audition(probe.audition, context_.world.now());
@@ -364,6 +375,7 @@ class TriggerNode : public Machine {
   }
 
   Reception reception_;
+  Scribe scribe_;
   std::unique_ptr<BlobStore> blobs_;
   std::unique_ptr<PageArchive> archive_;
   BuilderWatch builders_;

@@ -2,6 +2,7 @@
 
 #include "log/freed_pages.h"
 #include "log/volumes.h"
+#include "records/entry_checks.h"
 
 namespace pluck {
 namespace {
@@ -10,6 +11,7 @@ constexpr size_t max_checks = 32;
 constexpr uint64_t request_cost = 4096;
 /// A pack that is forgotten is only checked, and perhaps counted, twice.
 constexpr size_t remembered_packs = 1U << 16;
+constexpr uint64_t manifest_cache_bytes = 64U << 20;
 
 bool has_entries(const PageContents& pages) {
   return !pages.accepted.empty() || !pages.saved.empty() || !pages.events.empty();
@@ -77,13 +79,17 @@ bool LossAudit::poll(uint64_t allowance) {
       if (!check_more_of_dump()) {
         break;
       }
+    } else if (!unjudged_.empty()) {
+      if (checking_ > 0 || !judge_more_of_dump()) {
+        break;
+      }
     } else if (const std::optional<Page> page = scan_.next()) {
       take(*page);
     } else {
       break;
     }
   }
-  return scan_.finished() && unchecked_.empty() && dumps_.empty() && checking_ == 0;
+  return scan_.finished() && unchecked_.empty() && dumps_.empty() && unjudged_.empty() && checking_ == 0;
 }
 
 bool LossAudit::check_more_of_dump() {
@@ -96,6 +102,29 @@ bool LossAudit::check_more_of_dump() {
   } else {
     return false;
   }
+  return true;
+}
+
+bool LossAudit::judge_more_of_dump() {
+  const auto& [volume, record] = unjudged_.front();
+  if (findings_.packs.contains(volume)) {
+    if (!cells_) {
+      cells_.emplace(blobs_, record.dump->run.start.settings.detector, manifest_cache_bytes).add(record);
+    }
+    if (const std::optional<DumpCells::Cell> cell = cells_->next()) {
+      cost_ += request_cost;
+      is_conclusive_ = is_conclusive_ && !cell->out_of_reach;
+      const auto is_gone = [this](const PackRef& pack) { return lost_.contains(pack.blob.id); };
+      if (std::ranges::none_of(cell->record.packs, is_gone)) {
+        return true;
+      }
+      findings_.records[volume].add({record.accepted.trigger, record.accepted.trigger + 1});
+    } else if (!cells_->idle()) {
+      return false;
+    }
+  }
+  cells_.reset();
+  unjudged_.pop_front();
   return true;
 }
 
@@ -129,6 +158,13 @@ void LossAudit::take(const Page& page) {
     const auto* dump = std::get_if<DumpSaved>(&event.what);
     if (dump != nullptr && !is_meant_to_be_gone(state_, volume_id(event.run, dump->volume))) {
       dumps_.try_emplace(volume_id(event.run, dump->volume), blobs_).first->second.add(dump->manifests);
+      if (const Geometry& detector = dump->run.start.settings.detector;
+          is_possible(dump->run.start.settings) && is_possible(dump->accepted, detector)) {
+        unjudged_.push_back({volume_id(event.run, dump->volume),
+                             {.accepted = dump->accepted,
+                              .saved = true,
+                              .dump = std::make_shared<DumpEntry>(DumpEntry{*dump, page.header.number})}});
+      }
     }
   }
   std::map<VolumeId, std::vector<Saved>> by_volume;
@@ -186,8 +222,8 @@ void LossAudit::end_check(BlobId pack, VolumeId volume, bool is_gone) {
     return;
   }
   ++findings_.packs[volume];
+  lost_.insert(pack);
   if (naming) {
-    lost_.insert(pack);
     for (const std::shared_ptr<const Entries>& entries : naming.mapped()) {
       note_records_of(pack, *entries);
     }

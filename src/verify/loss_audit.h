@@ -8,6 +8,7 @@
 
 #include "core/lifetime.h"
 #include "records/dump_blobs.h"
+#include "records/dump_cells.h"
 #include "records/record_scan.h"
 
 namespace pluck {
@@ -24,7 +25,7 @@ class LossAudit {
     RangeSet<PageNumber> pages;
     RangeSet<RunNumber> runs_of_pages;
     std::map<VolumeId, uint64_t> packs;               ///< How many each volume has lost.
-    std::map<VolumeId, RangeSet<TriggerId>> records;  ///< Those that name such a pack. Dumps name none.
+    std::map<VolumeId, RangeSet<TriggerId>> records;  ///< Those that need such a pack.
 
     /// Those that have lost either.
     RangeSet<RunNumber> runs() const;
@@ -55,11 +56,18 @@ class LossAudit {
     PageBody body;
   };
 
+  /// Dumps that overlap share their manifests, so the volume's loss need not be each one's.
+  struct SavedDump {
+    VolumeId volume;
+    Record record;
+  };
+
   RangeSet<RunNumber> unreleased_runs_in(const PageContents& pages) const;
   bool is_wanted(const PageContents& pages) const;
   void note_hole(const Hole& hole);
-  /// False if it has to wait.
+  /// These two return false if they have to wait.
   bool check_more_of_dump();
+  bool judge_more_of_dump();
   void take(const Page& page);
   void check(const BlobRef& pack, VolumeId volume);
   void check_nodes_alone(const BlobRef& pack, VolumeId volume);
@@ -77,6 +85,8 @@ class LossAudit {
   absl::flat_hash_map<BlobId, std::vector<std::shared_ptr<const Entries>>> naming_;
   std::deque<std::pair<BlobRef, VolumeId>> unchecked_;
   std::map<VolumeId, DumpBlobs> dumps_;
+  std::deque<SavedDump> unjudged_;
+  std::optional<DumpCells> cells_;  ///< Of the first of those.
   size_t checking_ = 0;
   uint64_t cost_ = 0;
   Findings findings_;

@@ -27,7 +27,7 @@ constexpr Duration progress_every = 200ms;
 /// The run's length rounded down to a power of two, or less if the log is damaged, which is reported
 /// elsewhere.
 uint64_t rough_length(Reader& client, const RunInfo& run) {
-  RecordQuery powers_of_two{.unsaved = RecordQuery::Unsaved::include};
+  RecordQuery powers_of_two{.unsaved = RecordQuery::Unsaved::include, .as_saved = true};
   for (uint64_t number = least_share; number <= max_trigger_number; number *= 2) {
     powers_of_two.numbers.add({number, number + 1});
   }

@@ -16,7 +16,6 @@ def test_a_stalled_link_leaves_other_hosts_their_holds_after_a_restart(running):
         faults=[{"kind": "stall", "link": 0, "start_s": 0, "length_s": 3600}],
         settings={"detector.hold_s": 5, "detector.link_wait_s": 20},
     )
-    # They fill the last of their blocks of 16 in the TriggerTable.
     cluster.submit(*(decision(f"earlier{n}", modules=[7]) for n in range(47)))
     cluster.kill("storage-0")()
     cluster.wait_until_healthy()

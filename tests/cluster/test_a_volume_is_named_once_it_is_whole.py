@@ -2,12 +2,12 @@
 
 import shutil
 import signal
+import time
 
 from harness import processes
 from harness.archivers import frozen_worker, restart_archiver, wait_until_archived
 from harness.archives import archive, contents, folders, held_before_rename, manifest, volumes
 from harness.histories import SMALL, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 
 
@@ -55,14 +55,13 @@ def test_a_copy_that_an_archiver_makes_up_for_is_named_last(archiving):
     assert contents(pair[0]) == contents(pair[1])
 
 
-@open_bug(806, "a volume that has left both folders can come again with other files")
 def test_a_volume_that_has_gone_to_tape_does_not_come_again_with_other_files(archiving):
     cluster, pair = archiving()
     name_a_volume_that_the_leader_does_not_hear_of(cluster, pair)
     on_tape = manifest(*named(pair[1]))
     for folder in pair:
         shutil.rmtree(*named(folder))
+    time.sleep(1)  # No file may have the time of its writing.
     restart_archiver(cluster)
     wait_until_archived(cluster)
-    with known_bug():
-        assert all(manifest(volume)["files"] == on_tape["files"] for volume in named(pair[1]))
+    assert [manifest(volume) for folder in pair for volume in named(folder)] == [on_tape] * 2

@@ -152,6 +152,17 @@ def test_a_folder_that_spoils_what_is_written_frees_nothing(archiving):
     finish(cluster, pair)
 
 
+def test_a_host_that_spoils_both_copies_of_its_share_holds_up_no_volume(archiving):
+    cluster, pair = archiving(hosts=THREE_SERVERS, detector=HEAVY)
+    for name in cluster.names("archiver")[:2]:
+        restart_archiver(cluster, name, spoil="packs-")
+    for run in (1, 2, 3):  # The sound host may happen to get a share first.
+        assert set(play(cluster, 3)) == {"saved"}
+        cluster.pluck("run", "roll")
+        wait_until_archived(cluster, run)
+        assert_each_has_all(cluster, pair, run)
+
+
 @pytest.mark.parametrize("stops_before", ["/packs-", "/manifest.json", "volume"])
 def test_an_archiver_that_wakes_touches_nothing_of_its_successors(archiving, stops_before):
     cluster, pair = archiving(hosts=THREE_SERVERS)

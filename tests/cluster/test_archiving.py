@@ -26,7 +26,6 @@ from harness.archives import (
 )
 from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
-from harness.freeing import wait_until_freed
 from harness.heavy import HEAVY, play
 from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.holes import cold_start_without
@@ -154,19 +153,6 @@ def test_a_manifest_that_both_folders_lack_is_made_again_from_the_stored_log(run
         (volumes(folder, 2)[0] / "manifest.json").unlink()
     archive(cluster, pair, run=2)
     assert blobs_in(pair[0], 2) == blobs_in(pair[1], 2) and len(keys_in_index(volumes(pair[1], 2)[0])) == 12
-
-
-@open_bug(1263, "a manifest that both folders lack is not made again once the log is freed")
-def test_a_manifest_that_both_folders_lack_is_made_again_from_the_archived_log(running):
-    cluster = running(**SMALL)
-    save(cluster, "freed key", 1)
-    cluster.stop_run()
-    archive(cluster, pair := folders(cluster))
-    wait_until_freed(cluster, "freed key")
-    for folder in pair:
-        (volumes(folder)[0] / "manifest.json").unlink()
-    with known_bug():
-        archive(cluster, pair)
 
 
 @open_bug(1341, "a file that has another file's blobs is not mended")

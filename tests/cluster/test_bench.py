@@ -29,7 +29,7 @@ def test_the_stages_and_the_bytes_between_hosts_come_from_the_nodes(configured):
     cluster.up()
     (figures,) = cluster.objects("bench", "--rate", 200, "--seconds", 2, "--window-us", 1000)
     stages, network = figures["stages"], figures["network"]
-    assert list(stages["all"]) == ["intake", "ready", "plan", "queue", "relay", "fetch", "store", "commit"]
+    assert list(stages["all"]) == "intake ready plan lag queue relay fetch store commit".split()
     assert 0 < stages["all"]["store"]["p50_ms"] < figures["waits"]["small"]["max_ms"]
     assert sorted(host["host"] for host in stages["hosts"]) == ["a", "b", "c"]
     assert network["uncounted"] == [] and network["leader"]["messages_sent_hz"] > 0
@@ -117,7 +117,7 @@ def test_the_metrics_have_each_stage(cluster):
     assert (
         metrics[leaders("ready")] == 1 and metrics[leaders("intake")] >= 1 and metrics[leaders("plan")] >= 2
     )
-    for family, stages in [("group", 4), ("node", 2)]:
+    for family, stages in [("group", 5), ("node", 2)]:
         prefix = f"pluck_{family}_stage_seconds_count"
         assert sum(count for name, count in metrics.items() if name.startswith(prefix)) == stages
     assert metrics['pluck_node_messages_sent_total{node="builder-0"}'] > 0

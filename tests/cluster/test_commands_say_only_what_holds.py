@@ -4,19 +4,23 @@ import contextlib
 import json
 import os
 import resource
+import shutil
 import subprocess
 
+import pytest
+
 from checker.detector import SECOND, Detector
-from harness import archives
+from harness import archives, blobs
 from harness.client import decision
 from harness.cluster import BINARY
+from harness.dumps import dump
 from harness.histories import SMALL, STORAGE, TWO, save
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, eventually
+from harness.web import Site
 
 
-def lose_a_pack(running):
-    cluster = running(**SMALL)
+def lose_a_pack(running, **options):
+    cluster = running(**SMALL, **options)
     decisions = []
     for n in range(3):
         decisions.append(decision(f"key{n}", modules="all"))
@@ -50,7 +54,7 @@ def test_list_tells_of_a_loss_while_the_monitor_is_silent(running):
 
 
 def test_list_tells_of_a_loss_that_has_been_accepted(running):
-    cluster, _ = lose_a_pack(running)
+    cluster, decisions = lose_a_pack(running)
     damaged = incomplete(cluster.objects("list"))
     cluster.stop_run()
     archives.archive(cluster, pair := archives.folders(cluster), "--accept-losses")
@@ -60,19 +64,21 @@ def test_list_tells_of_a_loss_that_has_been_accepted(running):
         assert len(listed) == 3 and incomplete(listed) == damaged != []
         found = cluster.objects("list", *source, "--all-runs", "--incomplete")
         assert [record["trigger"] for record in found] == damaged
+    assert retried(cluster, decisions) == damaged
 
 
-@open_bug(1453, "`list` forgets a loss once the run is released")
-def test_list_tells_of_a_loss_that_a_release_has_accepted(running):
-    cluster, _ = lose_a_pack(running)
+def test_list_and_retries_tell_of_a_loss_that_a_release_has_accepted(running):
+    cluster, decisions = lose_a_pack(running)
+    damaged = incomplete(cluster.objects("list"))
     cluster.stop_run()
     for folder in "xy":
         cluster.pluck("export", "--run", 1, folder, expect=1)
-    cluster.pluck("release", "--run", 1, "--accept-losses", "--same-filesystem", *"xy")
+    for _ in range(2):
+        cluster.pluck("release", "--run", 1, "--accept-losses", "--same-filesystem", *"xy")
+    cluster.down()
+    cluster.up()
     listed = cluster.objects("list", "--run", 1)
-    assert len(listed) == 3
-    with known_bug():
-        assert incomplete(listed)
+    assert len(listed) == 3 and incomplete(listed) == retried(cluster, decisions) == damaged != []
 
 
 def retried(cluster, decisions):
@@ -97,15 +103,43 @@ def test_a_retry_hears_of_a_loss_from_new_trigger_nodes_and_no_longer_once_the_p
     assert cluster.verifies(1)
 
 
-@open_bug(1381, "readers of entries alone do not hear of a loss that came after `saved`")
-def test_a_library_tells_of_a_loss_that_the_cluster_knows(running, monkeypatch):
+@pytest.mark.parametrize("format", [5, 6])
+def test_a_library_and_the_page_tell_of_a_loss_that_the_cluster_knows(running, monkeypatch, format):
     monkeypatch.syspath_prepend(BINARY.parent / "python")
     import pluck
 
-    cluster, _ = lose_a_pack(running)
-    records = list(pluck.Cluster(cluster.config).records(1))
-    with known_bug():
-        assert not all(record.complete for record in records)
+    cluster, _ = lose_a_pack(running, settings={"cluster.format": format})
+    damaged = incomplete(cluster.objects("get", "1-3", "--with-damaged", expect=1))
+    assert incomplete(Site(cluster).get("records")["records"][::-1]) == damaged != []
+
+    def assert_tells(reader):
+        for records in (reader.records(1), reader.follow_records(1)):
+            assert [record.trigger for record in records if not record.complete] == damaged
+        assert [record.trigger for record in reader.records(None, pluck.Query(incomplete=True))] == damaged
+
+    cluster.stop_run()
+    assert_tells(pluck.Cluster(cluster.config))
+    archives.archive(cluster, pair := archives.folders(cluster), "--accept-losses")
+    eventually(lambda: "data_lost" not in cluster.status()["alarm_kinds"], "the alarm to end")
+    assert_tells(pluck.Cluster(cluster.config))
+    assert_tells(pluck.Archive(pair[0]))
+
+
+def test_a_dump_that_has_lost_a_pack_is_never_called_complete_again(running):
+    cluster = running(**SMALL)
+    lines = [dump("dump", 0)]
+    assert cluster.results(*lines) == ["saved"]
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    max(blobs.packs(cluster, 1), key=lambda pack: len(pack.data)).destroy()
+    assert not cluster.verifies(1)
+    eventually(lambda: retried(cluster, lines) == [1], "the leader to know")
+    archives.archive(cluster, pair := archives.folders(cluster), "--accept-losses")
+    eventually(lambda: "data_lost" not in cluster.status()["alarm_kinds"], "the alarm to end")
+    assert retried(cluster, lines) == [1]
+    for folder in pair:
+        shutil.rmtree(*folder.glob("run-*/dump-*"))
+    assert incomplete(cluster.objects("list")) == [1]
 
 
 def test_apply_does_not_succeed_while_nothing_can_be_committed(running):

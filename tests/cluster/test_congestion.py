@@ -86,20 +86,41 @@ def test_a_reserved_share_protects_a_rare_type_from_a_noisy_one(congested):
     cluster.check(refusals=["busy"])
 
 
+def beside_a_hot_module(cluster, name, count, lead):
+    """The client of that module, and the outcomes of triggers on others."""
+    start = now() + lead
+    hot = cluster.client(stream(f"hot{name}", start, count, 20 * MS, 20 * MS, modules=[EDGE_MODULE]))
+    return hot, cluster.submit(*stream(f"bystander{name}", start, count, 20 * MS, MS, modules=[0, 17, 30]))
+
+
+def usual_wait(cluster):
+    hot, bystanders = beside_a_hot_module(cluster, "usual", 75, SECOND // 2)
+    hot.finish()
+    return median_wait(bystanders)
+
+
 @pytest.mark.parametrize("trouble", ["narrow uplink", "paused"])
 def test_a_module_in_trouble_makes_only_its_own_triggers_busy(congested, trouble):
+    """The median is held to that without the trouble, which is 10 ms, and ten times that on a slow machine.
+
+    The simulator holds it to a fixed time.
+    """
     cluster = congested(**{"detector.hold_s": 2})
+    usual = usual_wait(cluster)
     if trouble == "paused":
         recover = cluster.pause("readout-19")
     else:
         recover = cluster.network.throttle("edge", mbit=0.64, sending=True)
-    start = now() + SECOND
-    hot = cluster.client(stream("hot", start, 300, 20 * MS, 20 * MS, modules=[EDGE_MODULE]))
-    bystanders = cluster.submit(*stream("bystander", start, 300, 20 * MS, MS, modules=[0, 17, 30]))
+    hot, bystanders = beside_a_hot_module(cluster, "", 300, SECOND)
     assert {outcome.result for outcome in bystanders} == {"saved"}
     assert max(outcome.wait for outcome in bystanders) <= cluster.allow(1) * SECOND
-    assert median_wait(bystanders) <= cluster.allow(0.1) * SECOND
     recover()
     details = {outcome.last["detail"] for outcome in hot.finish() if outcome.result == "busy"}
     assert details == {f"module {EDGE_MODULE}: readout backlog"}
+    median, slack = median_wait(bystanders), cluster.allow(0.03) * SECOND
     cluster.check(refusals=["busy"])
+    if median > 1.5 * usual + slack:
+        # The machine may have slowed since. Only a new cluster can show that, as a trouble may leave traces.
+        cluster.down()
+        usual = usual_wait(congested(**{"detector.hold_s": 2}))
+    assert median <= 1.5 * usual + slack

@@ -8,7 +8,6 @@ from checker.detector import MS, SECOND, Detector
 from harness import archives
 from harness.client import window
 from harness.cluster import BINARY
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from harness.web import Browser, Site
 
@@ -112,12 +111,40 @@ def test_the_web_page(cluster):
         assert browser.script_errors() == []
 
 
-@open_bug(1380, "the dates of earlier runs follow a changed clock offset")
-def test_a_run_keeps_its_dates_when_the_offset_is_changed(cluster):
-    at = save_one(cluster, "a")
-    cluster.down()
-    cluster.reconfigure(settings={"links.clock_offset_s": OFFSET_S + 1})
+def test_a_run_keeps_its_dates_when_the_offset_is_changed(cluster, pluck):
+    times = [save_one(cluster, "1")]
+    cluster.pluck("down", "--keep-run")
+    cluster.reconfigure(settings={"links.clock_offset_s": OFFSET_S + 100})
     cluster.up()
-    listed = cluster.pluck("list", "--run", 1).stdout
-    with known_bug():
-        assert shown(at) in listed
+    eventually(lambda: "clock_offset_s has changed" in cluster.pluck("history").stdout, "the run's end")
+    cluster.start_run()
+    times.append(save_one(cluster, "2", OFFSET + 100 * SECOND))
+    cluster.stop_run()
+
+    def assert_dated(source, reader):
+        for run, at in enumerate(times, 1):
+            assert shown(at) in cluster.pluck("list", *source, "--run", run).stdout
+            assert shown(at) in cluster.pluck("list", *source, "--all-runs").stdout
+            started = cluster.objects("runs", *source)[run - 1]["started_at"]
+            assert (
+                shown_second(started - OFFSET - (run - 1) * 100 * SECOND)
+                in cluster.pluck("runs", *source).stdout
+            )
+            assert keys(cluster, "list", *source, "--at", shown(at)) == [str(run)]
+            assert [record.key for record in reader.records(None, pluck.Query(at=date(at)))] == [str(run)]
+            folder = cluster.root / f"export{len(source)}"
+            assert reader.export(run, folder, pluck.Query(at=date(at)))["records"] == 1
+
+    assert_dated((), pluck.Cluster(cluster.config))
+    assert shown(times[0]) in cluster.pluck("explain", "--run", 1, 1).stdout
+    site = Site(cluster)
+    found = site.get("records", **{"from": shown(times[0]), "to": shown(times[0])})["records"]
+    assert [record["key"] for record in found] == ["1"]
+    with Browser() as browser:
+        browser.get(site.url)
+        browser.search(key="1")
+        browser.wait_for("td.time", shown(times[0]).replace(" ", "T"))
+    pair = archives.folders(cluster)
+    for run in (1, 2):
+        archives.archive(cluster, pair, run=run)
+    assert_dated(("--archive", pair[0]), pluck.Archive(pair[0]))

@@ -64,7 +64,7 @@ def test_a_trigger_that_waits_is_explained_before_and_after_it_is_saved(cluster)
     client.finish()
     saved = explain(cluster, "a")
     assert saved["complete"] and saved["delays"][-1]["cause"] == "slow_fetch"
-    assert "readout-1" in saved["delays"][-1]["text"]
+    assert all(words in saved["delays"][-1]["text"] for words in ("does not tell", "readout-1", "builder-0"))
 
 
 def test_what_is_not_in_the_log_is_said_to_be_unknown(cluster):

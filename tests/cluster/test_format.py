@@ -7,7 +7,6 @@ from harness.client import decision
 from harness.edits import many_hosts
 from harness.histories import SMALL, SMALL_DETECTOR, Machines, save
 from harness.last_release import THIS_VERSION, installed, last_release
-from harness.waiting import eventually
 
 AT_6 = {"cluster.format": 6}
 
@@ -67,8 +66,8 @@ def test_folders_that_come_without_a_copy_keep_their_logs(configured):
     cluster = configured(**stored_cluster.LAYOUT)
     stored_cluster.install(cluster, stored_cluster.VERSION_5)
     cluster.up()
+    assert formats.spoken(cluster) == formats.copy_formats(cluster) == {5}
     save(cluster, "new", 1)
-    eventually(lambda: formats.copy_formats(cluster) == {5}, "the host to hear of the log's format")
     restart(cluster)
     assert formats.spoken(cluster) == formats.page_formats(cluster) == {5}
 
@@ -87,13 +86,16 @@ def test_apply_raises_it_for_good(running):
     assert "cluster.format: none -> 6" in cluster.pluck("apply", "--dry-run").stdout
     save(cluster, "before", 1)
     assert formats.page_formats(cluster) == {5}
-    assert "The log has format 6" in cluster.pluck("apply").stderr
+    assert "The log has format 6" in cluster.pluck("apply", "--no-restart").stderr
     assert formats.page_formats(cluster) == {5, 6}
 
     cluster.kill(leader := cluster.leader())()
     cluster.wait_until_healthy()
     assert [name for name, offer in formats.offers(cluster).items() if offer == 6] == [leader]
     save(cluster, "after", 1)
+    cluster.up(restart=True)
+    cluster.pluck("apply")
+    assert formats.spoken(cluster) == {6} and cluster.status()["run"] == 2
     cluster.reconfigure(settings={"cluster.format": 5})
     assert "has format 6, and that never falls" in cluster.pluck("apply", expect=1).stderr
     for settings in ({"cluster.format": 5}, {}):
@@ -111,9 +113,7 @@ def test_hosts_learn_of_it_though_their_files_lack_the_key(configured):
     machines.up()
     elsewhere = cluster.other_file(settings=AT_6)
     assert "The log has format 6" in cluster.pluck("apply", "-c", elsewhere).stderr
-    machines.down()
-    machines.up()
-    eventually(lambda: formats.copy_formats(cluster) == {6}, "every host to hear of the log's format")
+    assert formats.spoken(cluster) == formats.copy_formats(cluster) == {6}
     machines.down()
     machines.up()
     assert formats.spoken(cluster) == {6}
@@ -130,6 +130,8 @@ def test_apply_waits_for_every_node_to_be_upgraded(running):
         cluster = running(**SMALL)
     cluster.reconfigure(settings=AT_6)
     assert "an earlier release still runs as readout-0, " in cluster.pluck("apply", expect=1).stderr
+    cluster.reconfigure(settings={"admission.max_wait_s": 3})
+    assert "an earlier release still runs as readout-0, " in cluster.pluck("apply", expect=1).stderr
     cluster.reconfigure(settings={})
     restart(cluster)
     cluster.reconfigure(settings=AT_6)
@@ -143,7 +145,8 @@ def test_apply_waits_for_every_node_to_be_upgraded(running):
         cluster.wait_until_healthy()
         assert formats.page_formats(cluster) == {5}
         cluster.reconfigure(settings=AT_6)
-        assert ("still runs as builder-0;" in cluster.pluck("apply", expect=status).stderr) == bool(status)
+        errors = cluster.pluck("apply", "--no-restart", expect=status).stderr
+        assert ("still runs as builder-0;" in errors) == bool(status)
         cluster.kill("builder-0")
 
 

@@ -3,14 +3,17 @@
 import ctypes
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from checker.detector import MS
 from harness import processes
+from harness.client import decision
 from harness.known_bugs import TRIES
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually
+from harness.waiting import now, eventually
 
 
 def standbys(cluster):
@@ -53,25 +56,49 @@ def test_an_operators_mistakes_leave_the_lead_where_it_is(running):
     assert (cluster.leader(), cluster.status()["epoch"]) == (leader, epoch)
 
 
-def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
-    """Each leader in turn, since on a busy machine the lead may move once for another reason."""
+@contextmanager
+def halted(cluster, node, name):
+    """Stops the node's first thread of that name, and no other."""
     attach, detach, any_thread = 16, 17, 0x40000000
     ptrace = ctypes.CDLL(None).ptrace
+    (pid,) = cluster.pids(node)
+    names = Path(f"/proc/{pid}/task").glob("*/comm")
+    thread = min(int(comm.parent.name) for comm in names if name in comm.read_text())
+    if ptrace(attach, thread, None, None) != 0:
+        pytest.skip("this machine lets no single thread be halted")
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        ptrace(detach, thread, None, None)
+
+
+def await_successor(cluster, leader):
+    eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", cluster.allow(3))
+
+
+def test_a_leader_whose_porter_is_halted_is_replaced(cluster):
+    """Each leader in turn, since on a busy machine the lead may move once for another reason."""
     with cluster.load() as load:
         for _ in range(TRIES):
             load.flows()
             leader = cluster.leader()
-            (pid,) = cluster.pids(leader)
-            names = Path(f"/proc/{pid}/task").glob("*/comm")
-            porter = min(int(name.parent.name) for name in names if "porter" in name.read_text())
-            if ptrace(attach, porter, None, None) != 0:
-                pytest.skip("this machine lets no single thread be halted")
-            os.waitpid(porter, any_thread)
-            try:
-                limit = cluster.allow(3)
-                eventually(lambda: cluster.status()["leader"] not in (leader, None), "another leader", limit)
-            finally:
-                ptrace(detach, porter, None, None)
+            with halted(cluster, leader, "porter"):
+                await_successor(cluster, leader)
+
+
+def test_a_leader_whose_scribe_is_halted_saves_what_it_has_and_is_replaced(cluster):
+    def fill_a_page(key):
+        hits = [{"link": 0, "t": now() - 20 * MS - number, "charge": 1000} for number in range(8000)]
+        assert cluster.results(decision(key, activity={"hits": hits, "neighbours": 0})) == ["saved"]
+
+    fill_a_page("first")
+    leader = cluster.leader()
+    with halted(cluster, leader, "scribe"):
+        fill_a_page("second")
+        await_successor(cluster, leader)
+    fill_a_page("third")
+    cluster.check()
 
 
 def offers(cluster):

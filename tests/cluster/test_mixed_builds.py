@@ -3,8 +3,6 @@
 If a change fails here, it has broken the upgrade: see docs/internals/formats.md.
 """
 
-import os
-
 import pytest
 
 from checker.detector import Detector
@@ -13,15 +11,12 @@ from harness.archivers import SHORT_VOLUMES, wait_until_archived
 from harness.archives import folders
 from harness.dumps import accepted, dump
 from harness.last_release import THIS_VERSION, installed, last_release
+from harness.processes import runs
 from harness.waiting import now
 
 # The buffer outlasts any one restart, so no record may have a gap.
 DETECTOR = Detector(modules=4, links_per_module=2, sample_period_ns=100_000, buffer_s=60)
 OTHERS = ("etcd", "builder", "storage", "archiver", "monitor")
-
-
-def runs(pid, program):
-    return os.path.samefile(f"/proc/{pid}/exe", program)
 
 
 def pid_of(cluster, name):

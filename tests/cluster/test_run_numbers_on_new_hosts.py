@@ -3,15 +3,14 @@
 from harness.archives import finished_volumes, folders
 from harness.histories import (
     BOOKMARKS,
+    NOTES,
     SMALL,
     back_up_all,
     forget,
     put_all_in_place,
-    restore_on_new_hosts,
     salvage,
     start_in_doubt,
 )
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 
 
@@ -34,8 +33,7 @@ def test_the_note_of_an_old_host_keeps_a_run_number_from_being_used_again(runnin
     assert cluster.start_run() > 2
 
 
-@open_bug(1400, "after a restore on new hosts, the numbers of archived runs are used again")
-def test_the_archive_keeps_a_run_number_from_being_used_again(configured):
+def archiving_cluster(configured):
     cluster = configured(**SMALL)
     pair = folders(cluster, "a", "b")
     cluster.reconfigure(settings={"archive.dirs": list(map(str, pair)), "archive.same_filesystem": True})
@@ -43,7 +41,21 @@ def test_the_archive_keeps_a_run_number_from_being_used_again(configured):
     cluster.start_run()
     backups = back_up_between_two_runs(cluster)
     eventually(lambda: all(finished_volumes(folder, 2) for folder in pair), "run 2 to be archived")
-    restore_on_new_hosts(cluster, backups)
-    run = cluster.start_run()
-    with known_bug():
-        assert run > 2
+    cluster.down()
+    forget(cluster, BOOKMARKS, NOTES)
+    return cluster, pair, backups
+
+
+def test_the_archive_keeps_a_run_number_from_being_used_again(configured):
+    cluster, pair, backups = archiving_cluster(configured)
+    put_all_in_place(cluster, backups)
+    pair[0].rename(cluster.root / "away")
+    start_in_doubt(cluster)
+    salvage(cluster)
+    assert cluster.start_run() > 2
+
+
+def test_a_move_to_new_hosts_needs_no_operator(configured):
+    cluster, _, _ = archiving_cluster(configured)
+    cluster.up()
+    assert cluster.start_run() == 3

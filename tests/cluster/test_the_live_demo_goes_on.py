@@ -1,6 +1,7 @@
 """`scripts/live-demo` starts afresh after each lap."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -23,9 +24,10 @@ def test_it_gets_through_its_first_lap_into_the_next(configured):
         demo = subprocess.Popen(command, env=env, stdout=output, stderr=output, start_new_session=True)
 
     def laps():
-        return log.read_text().count("Recording five tracks")
+        return log.read_text().count("token=")
 
     eventually(lambda: laps() >= 2 or demo.poll() is not None, "the second lap")
     demo.terminate()
     demo.wait(PATIENCE_S)
     assert laps() >= 2, log.read_text()
+    assert len(set(re.findall(r"token=\w+", log.read_text()))) == 1, "an open page must stay signed in"

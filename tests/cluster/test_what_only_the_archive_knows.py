@@ -165,13 +165,11 @@ def test_nor_is_one_that_the_last_release_archived_as_a_single_volume(configured
     assert run["saved"] == 2 and cluster.verifies(1)
 
 
-@open_bug(1459, "the archivers write the later volumes beside one that has the whole run")
-def test_nor_do_the_archivers_write_that_one_twice(configured):
+def test_nor_are_its_records_counted_twice_once_the_archivers_have_cut_it_up(configured):
     cluster, pair = restore_what_the_last_release_archived_as_a_single_volume(configured, SHORT_VOLUMES)
     wait_until_archived(cluster)
     (run,) = cluster.objects("runs", "--archive", pair[0])
-    with known_bug():
-        assert run["saved"] == 2
+    assert run["saved"] == 2
 
 
 def test_a_run_is_not_freed_against_a_namesake_volume_of_an_abandoned_history(archiving):

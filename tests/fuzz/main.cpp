@@ -12,13 +12,16 @@ namespace pluck::fuzz {
 namespace {
 
 const std::map<std::string_view, const Target*> targets{
-    {"frames", &frames_target},     {"handshake", &handshake_target}, {"cluster", &cluster_target},
-    {"etcd", &etcd_target},         {"page", &page_target},           {"pack", &pack_target},
-    {"segment", &segment_target},   {"rings", &rings_target},         {"decision", &decision_target},
-    {"packets", &packets_target},   {"config", &config_target},       {"samples", &samples_target},
-    {"rice", &rice_target},         {"manifest", &manifest_target},   {"blob_file", &blob_file_target},
-    {"note", &note_target},         {"query", &query_target},         {"history", &history_target},
-    {"dump", &dump_manifest_target}};
+    {"frames", &frames_target},       {"handshake", &handshake_target},
+    {"cluster", &cluster_target},     {"etcd", &etcd_target},
+    {"page", &page_target},           {"pack", &pack_target},
+    {"segment", &segment_target},     {"rings", &rings_target},
+    {"decision", &decision_target},   {"packets", &packets_target},
+    {"config", &config_target},       {"samples", &samples_target},
+    {"rice", &rice_target},           {"manifest", &manifest_target},
+    {"blob_file", &blob_file_target}, {"note", &note_target},
+    {"query", &query_target},         {"history", &history_target},
+    {"dump", &dump_manifest_target},  {"hits", &hits_target}};
 const Target* chosen = nullptr;
 
 std::optional<std::string_view> option(std::span<char*> arguments, std::string_view prefix) {

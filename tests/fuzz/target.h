@@ -22,6 +22,7 @@ extern const Target frames_target, handshake_target, cluster_target, etcd_target
     samples_target, rice_target, segment_target, rings_target, packets_target, decision_target, config_target,
     manifest_target, blob_file_target, note_target, dump_manifest_target;
 extern const Target history_target;
+extern const Target hits_target;
 extern const Target query_target;
 
 template <class T>

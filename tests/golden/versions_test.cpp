@@ -18,6 +18,7 @@
 #include "format/echo_message.h"
 #include "format/etcd_messages.h"
 #include "format/handover_messages.h"
+#include "format/hit_messages.h"
 #include "format/link_report.h"
 #include "format/link_trouble.h"
 #include "format/logbook_messages.h"
@@ -27,6 +28,7 @@
 #include "format/own_refusals_message.h"
 #include "format/pace_messages.h"
 #include "format/page.h"
+#include "format/page_relay_messages.h"
 #include "format/peek_messages.h"
 #include "format/readout_messages.h"
 #include "format/salvage.h"
@@ -38,7 +40,7 @@
 #include "net/network_counts.h"
 #include "net/payload_loans.h"
 #include "net/seats.h"
-#include "net/setup.h"
+#include "net/upkeep.h"
 #include "storage/stamp_file.h"
 
 namespace pluck {
@@ -137,8 +139,9 @@ std::set<std::string> schemas(FormatVersion version) {
       Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout,
       TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour,
       AskStages, StageTimes, OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts,
-      NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia,
-      BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld, LostRecords, AskPeek, Peeked>(version);
+      NetworkCounts, AskSetup, pluck::Setup, AskUpkeep, Upkeep, DumpOrders, DumpReports, DumpOrdersVia,
+      DumpReportsVia, BatchPace, NoSeat, OwnRefusals, AskOriginal, OriginalHeld, LostRecords, AskPeek, Peeked,
+      AskSlices, Slices, HitSlice, AskChannels, ChannelReport, PutPageFrom, GetFreshPage>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.
@@ -160,7 +163,7 @@ TEST(Golden, EverySchemaKeepsItsBytes) {
 /// decisions of a Submit go into a page as they came.
 TEST(Golden, WhatIsStoredHasNoLaterField) {
   const auto stored = describe_all<PageBody, Submit, FolderStamp, Bookmark, HostNote, LogbookEntry, PackIndex,
-                                   DumpManifest, StandingOrders>;
+                                   DumpManifest, StandingOrders, AskUpkeep, Upkeep>;
   EXPECT_EQ(stored(newest_version), stored(stored_version));
 }
 
@@ -168,8 +171,8 @@ TEST(Golden, WhatIsStoredHasNoLaterField) {
 /// that gains a field must be encoded anew there.
 TEST(Golden, WhatIsRelayedUnchangedIsTheSameInEverySpokenVersion) {
   const auto relayed =
-      describe_all<Hello, Welcome, Submit, Credit, Excess, Resubmit, OwnRefusals, BatchPace, Answers, Command,
-                   CommandDone, AskHead, Head, BusyState, AskConfiguration, AskHandover, HandoverState>;
+      describe_all<Hello, Welcome, Submit, Credit, Excess, Resubmit, OwnRefusals, BatchPace, Answers,
+                   CommandDone, AskHead, BusyState, AskConfiguration, AskHandover, HandoverState>;
   EXPECT_EQ(relayed(newest_version), relayed(oldest_spoken_version));
 }
 

@@ -1,6 +1,7 @@
 #include "sim/cluster.h"
 
 #include "builder/builder.h"
+#include "format/configuration.h"
 #include "link/simulated_links.h"
 #include "readout/readout_node.h"
 #include "sim/archiver.h"
@@ -77,8 +78,12 @@ void Cluster::start(const Node& node) {
     return;
   }
   loop_.trace("{} starts", node.name);
-  SimWorld& world = network.start(node.id);
   Process& process = processes_[node.id.value];
+  process.config = &config_for(node);
+  if (copies.contains(node.host)) {
+    network.set_spoken(node.id, format_of(*process.config));
+  }
+  SimWorld& world = network.start(node.id);
   process.machine = make_machine(node, world, process);
   process.note = std::make_unique<SimNoteStore>(world, notes[node.host]);
   process.keeper = std::make_unique<NoteKeeper>(world, *process.note, *process.machine);
@@ -94,41 +99,48 @@ void Cluster::start_all() {
   }
 }
 
+const Config& Cluster::config_for(const Node& node) {
+  if (node.role == Role::trigger && trigger_config) {
+    return *used_configs_.emplace_back(std::make_shared<Config>(*trigger_config));
+  }
+  return copies.contains(node.host) ? *used_configs_.emplace_back(copies.at(node.host)) : config_;
+}
+
 std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world, Process& process) {
+  const Config& config = *process.config;
   switch (node.role) {
     case Role::link:
       if (!config_.links.are_simulated()) {
-        return make_boards(world, config_, node, memories_[node.index].rings,
+        return make_boards(world, config, node, memories_[node.index].rings,
                            *memories_[node.index].writers_holds, loop_.random());
       }
-      return std::make_unique<LinkProcess>(world, loop_, config_, RingLayout(config_, node.index),
+      return std::make_unique<LinkProcess>(world, loop_, config, RingLayout(config, node.index),
                                            memories_[node.index].rings, *memories_[node.index].writers_holds,
                                            std::bind_front(&ClockPasses::seed_at, &passes, node.index));
     case Role::readout:
-      return make_readout_node(world, config_, node, memories_[node.index].rings, memories_[node.index].holds)
+      return make_readout_node(world, config, node, memories_[node.index].rings, memories_[node.index].holds)
           .value();
     case Role::trigger:
       process.etcd = std::make_unique<SimRegister>(etcd, world);
-      process.config = std::make_unique<Config>(trigger_config.value_or(config_));
-      return make_trigger_node(world, *process.etcd, *process.config, node,
+      return make_trigger_node(world, *process.etcd, config, node,
                                shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
                                [&world] { return world.processor_time(); },
                                std::make_unique<FolderPagesModel>(*archive), nullptr,
                                {knock_from(world, network)});
     case Role::builder:
       // In a third of the trials the builders go without rings, as they do until they have mapped them.
-      return make_builder(world, config_, node, [this](uint32_t readout) {
+      return make_builder(world, config, node, [this](uint32_t readout) {
         return config_.simulation.seed % 3 == 0
                    ? nullptr
                    : std::make_shared<LocalRings>(RingLayout(config_, readout), memories_[readout].rings);
       });
     case Role::archiver:
-      return make_archiver(world, *archive, config_, node);
+      return make_archiver(world, *archive, config, node);
     default:
       PLUCK_CHECK(node.role == Role::storage);
       disks_[node.index].mount(world);
       bookmarks_[node.index].mount(world);
-      return make_storage_node(world, disks_[node.index], bookmarks_[node.index], config_, node);
+      return make_storage_node(world, disks_[node.index], bookmarks_[node.index], config, node);
   }
 }
 

@@ -34,6 +34,8 @@ class Cluster {
   bool is_running(const Node& node) const { return processes_[node.id.value].machine != nullptr; }
   /// Only for a node that has been started.
   SimWorld& world(const Node& node) const { return network.world(node.id); }
+  /// What its latest process started from.
+  const Config& config_of(const Node& node) const { return *processes_[node.id.value].config; }
   SimDisk& disk(StorageId node) { return disks_[node.value]; }
   std::optional<Bookmark>& bookmark(StorageId node) { return bookmarks_[node.value].stored; }
   void lose_notes();
@@ -44,6 +46,8 @@ class Cluster {
   std::map<std::string, std::optional<HostNote>> notes;  ///< By host. Entries must not be erased.
   /// Clusters may share it, if it is replaced before they start.
   std::shared_ptr<ArchiveFolders> archive = std::make_shared<ArchiveFolders>();
+  /// By host, what its nodes start from and speak, if that is not the cluster's configuration.
+  std::map<std::string, std::shared_ptr<const Config>> copies;
   /// What trigger nodes start from, if that is not the cluster's configuration.
   std::optional<Config> trigger_config;
   /// For the trigger nodes that start from now on. Without it, each draws its own.
@@ -53,7 +57,7 @@ class Cluster {
 
  private:
   struct Process {
-    std::unique_ptr<Config> config;
+    const Config* config = nullptr;
     std::unique_ptr<Register> etcd;
     std::unique_ptr<Machine> machine;
     std::unique_ptr<SimNoteStore> note;
@@ -65,10 +69,12 @@ class Cluster {
     std::unique_ptr<CurrentHolds> writers_holds;
   };
 
+  const Config& config_for(const Node& node);
   std::unique_ptr<Machine> make_machine(const Node& node, SimWorld& world, Process& process);
 
   SimLoop& loop_;
   const Config& config_;
+  std::vector<std::shared_ptr<const Config>> used_configs_;  ///< A process's work may outlast it.
   std::deque<SimDisk> disks_;
   std::map<uint32_t, SimBookmarkStore> bookmarks_;
   std::vector<SharedMemory> memories_;  ///< By readout node.

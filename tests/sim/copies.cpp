@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "format/page_relay_messages.h"
 #include "sim/elsewhere.h"
 #include "storage/segment_format.h"
 
@@ -71,6 +72,9 @@ void Copies::distrust(StorageId node) {
 
 void Copies::on_transmit(NodeId from, NodeId to, const Message& message) {
   dispatch<PutBlob>(message, [&](const PutBlob& put) { note_put(from, to, put, message.payload); });
+  dispatch<PutPageFrom>(message, [&](const PutPageFrom& order) {
+    requests_[{from, to, order.put.request}].insert(order.put.id);
+  });
   dispatch<PutDone>(message, [&](const PutDone& done) { note_done(from, to, done); });
 }
 

@@ -426,7 +426,7 @@ void Faults::on_transmit(NodeId from, NodeId to, std::vector<Message>& messages)
 
 void Faults::garble(std::vector<Message>& messages) {
   Message& reply = messages.front();
-  Fetched other = decode<Fetched>(last_reply_->body.view()).value();
+  Fetched other = decode<Fetched>(last_reply_->body.view(), last_reply_->version).value();
   std::string bytes(reply.payload.text());
   switch (loop_.random().below(5)) {
     case 0:

@@ -252,8 +252,17 @@ Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_b
 
 /// When a leader had surely reached the rings that were made after this loss, if that was before the record.
 Duration GapChecker::reached_by(Range<Duration> loss, const LoggedTrigger& trigger) const {
+  // The first leader of a new etcd commits the last pages of one that may have died before the loss.
+  const auto is_left_over = [&](const LoggedPage& page) {
+    return page.header.written_at < loop_.clock() - loop_.elapsed() + loss.begin &&
+           std::ranges::none_of(
+               ledger_.pages(),
+               [&](const LoggedPage& other) {
+                 return other.header.epoch == page.header.epoch && other.committed_at > page.committed_at;
+               });
+  };
   const auto led = std::ranges::find_if(ledger_.pages(), [&](const LoggedPage& page) {
-    return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect;
+    return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect && !is_left_over(page);
   });
   if (led == ledger_.pages().end()) {
     return *trigger.saved_at;

@@ -202,7 +202,8 @@ void Ledger::apply(const DumpSaved& dump) {
     return;
   }
   const VolumeId volume = volume_id(run_of(dump.accepted.trigger), dump.volume);
-  const std::optional<Gap> stored = stored_.find_among(found->second.missing, volume, state().drained);
+  const std::optional<Gap> stored =
+      stored_.find_among(found->second.missing, volume, pages_.back().ref.id, state().drained);
   findings_.require(!stored, "complete", "{} lists samples of link {} as {} that are on a disk", name,
                     stored.value_or(Gap{}).link, name_of(stored.value_or(Gap{}).reason));
   ManifestTrail trail;
@@ -236,7 +237,8 @@ void Ledger::check_nothing_is_left(TriggerId id) {
       }
     }
   }
-  const std::optional<Gap> stored = stored_.find_among(all, volume_of(*dump), state().drained);
+  const std::optional<Gap> stored =
+      stored_.find_among(all, volume_of(*dump), pages_.back().ref.id, state().drained);
   findings_.require(!stored, "never dropped", "{} is given up, though samples of link {} are on a disk",
                     name_of(id), stored.value_or(Gap{}).link);
 }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/archiving.h"
+#include "sim/changes.h"
 #include "sim/configs.h"
 #include "sim/dead_host.h"
 #include "sim/havoc.h"
@@ -116,6 +117,24 @@ void run_last_round(Trial& trial, SimRandom& random) {
   }
 }
 
+/// Other trials seldom have two triggers in a batch.
+void run_volleys(uint64_t seed, SimRandom& random, auto run) {
+  const uint64_t kind = seed / 4 % 8;
+  const Config config = kind == 0   ? random_folded_config(random)
+                        : kind == 1 ? small_config({.readouts = 3, .builders = 2})
+                        : kind == 2 ? random_racked_config(random)
+                        : kind == 3 ? with_archive(random_config(random), random.spread(50ms, 3s))
+                                    : random_config(random);
+  run(config, [&](Trial& trial) {
+    constexpr std::array bodies{run_dead_host, run_mishap, run_lost_rack, run_havoc};
+    trial.volley = random.one_of({4, 12, 80});
+    bodies[std::min<size_t>(kind, bodies.size() - 1)](trial);
+    if (kind != 2) {
+      run_last_round(trial, random);
+    }
+  });
+}
+
 void add_to(Outcome& outcome, const Trial& trial) {
   std::ranges::copy(trial.findings.all(), std::back_inserter(outcome.findings));
   outcome.digest ^= trial.loop.digest();
@@ -136,12 +155,13 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   if (seed % 7 == 3) {
     limits.emplace(seed);
   }
+  const bool mixes_versions = seed % 11 == 4 || seed % 11 == 9;
   const auto run = [&](Config config, const std::function<void(Trial&)>& body) {
     if (seed % 11 == 1 || seed % 11 == 6) {
       config.format = oldest_spoken_version;
     }
     Trial trial(random.next(), config);
-    if (seed % 11 == 4 || seed % 11 == 9) {
+    if (mixes_versions) {
       mix_versions(trial.cluster, config, seed);
     }
     trial.loop.tracer = tracer;
@@ -207,6 +227,20 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   }
   if (seed % 10 == 1 && outcome.findings.empty()) {
     run(random_config(random), run_peeks);
+  }
+  if (seed % 10 == 6 && !mixes_versions && outcome.findings.empty()) {
+    const Config plain = seed % 40 == 16 ? with_archive(random_config(random)) : random_config(random);
+    run(changing_config(plain, random), [&](Trial& trial) {
+      trial.dump_every = seed % 40 == 26 ? random.spread(1s, 4s) : Duration{};
+      draw_surroundings(trial);
+      run_changes_in_havoc(trial);
+    });
+  }
+  if (seed % 20 == 8 && !mixes_versions && outcome.findings.empty()) {
+    run(changing_config(seed % 40 == 8 ? folded_config() : small_config(), random), run_calm_changes);
+  }
+  if (seed % 4 == 3 && outcome.findings.empty()) {
+    run_volleys(seed, random, run);
   }
   return outcome;
 }

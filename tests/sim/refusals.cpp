@@ -109,6 +109,9 @@ bool RefusalChecker::may_be_busy(const Attempt& attempt) const {
   if (why.starts_with("storage ")) {
     return may_lack_room(attempt);
   }
+  if (why == "backlog of late triggers is full" && work_.is_among_many_late(attempt)) {
+    return true;
+  }
   if (why.starts_with("backlog ")) {
     return is_behind() || is_log_held_up(attempt);
   }

@@ -61,12 +61,12 @@ std::vector<Gap> StoredSamples::not_missed_before(BlobId pack, const Gap& gap, c
   return parts;
 }
 
-std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId volume,
+std::optional<Gap> StoredSamples::find_among(std::span<const Gap> gaps, VolumeId volume, BlobId page,
                                              std::span<const StorageId> given_up) const {
   // One page may both accept a dump and save it.
   const Volume known = volumes_.contains(volume) ? volumes_.at(volume) : Volume{};
   for (const auto& [id, bytes] : copies_.sent(known.manifests)) {
-    if (known.earlier.contains(id)) {
+    if (known.earlier.contains(id) || copies_.was_sent_before(page, id)) {
       continue;
     }
     const DumpManifest manifest = parse_dump_manifest(bytes.view()).value();

@@ -14,8 +14,9 @@ class StoredSamples {
 
   /// For each open dump of each committed page.
   void note_open(const OpenDump& dump);
-  /// Nodes that are paused, cut off or dead count too, unless they are among `given_up`.
-  std::optional<Gap> find_among(std::span<const Gap> gaps, VolumeId volume,
+  /// Nodes that are paused, cut off or dead count too, unless they are among `given_up`. A manifest that was
+  /// first sent after the `page` with the gaps does not, though it may be stored before that is committed.
+  std::optional<Gap> find_among(std::span<const Gap> gaps, VolumeId volume, BlobId page,
                                 std::span<const StorageId> given_up) const;
 
  private:

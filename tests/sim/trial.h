@@ -61,6 +61,8 @@ class Trial {
   FormatChecker formats{config, ledger, findings};
   Faults faults{loop, config, cluster, {copies, answers, gaps}};
   Duration dump_every{};  ///< For all its Workloads. Zero for none.
+  /// For all its Workloads. Up to so many decisions come at once from one sender, so that they share a batch.
+  int64_t volley = 1;
   std::deque<Sender> senders;
   Sender console;  ///< The operator's client.
   Reader reader{cluster.network, config, *cluster.archive};

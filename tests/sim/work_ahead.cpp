@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "trigger/sequencer/admission/scattered_backlog.h"
+
 namespace pluck::sim {
 namespace {
 
@@ -98,6 +100,17 @@ bool WorkAhead::is_behind(const Attempt& attempt, Duration lead) const {
     const Duration saved = logged != nullptr && logged->saved_at ? *logged->saved_at : done_by(other);
     return ++waiting >= places * common_share(config_) || saved - due > long_wait;
   });
+}
+
+bool WorkAhead::is_among_many_late(const Attempt& attempt) const {
+  const auto is_late = [this](const Attempt& any) {
+    return any.decision.window().end < loop_.clock() - 500ms;
+  };
+  int64_t windows = 0;
+  return is_late(attempt) && any_rival(attempt, [&](const Attempt& other) {
+           windows += is_late(other) ? std::ssize(possible_modules(other.decision)) : 0;
+           return windows >= ScatteredBacklog::most_windows;
+         });
 }
 
 bool WorkAhead::is_flood(const Attempt& attempt) const {

@@ -25,6 +25,8 @@ class WorkAhead {
   bool is_behind(const Attempt& attempt, Duration lead) const;
   /// Whether more decisions were open than the least credit allows.
   bool is_flood(const Attempt& attempt) const;
+  /// Whether it came late, and so many windows of late decisions were open as fill their bound.
+  bool is_among_many_late(const Attempt& attempt) const;
 
  private:
   Duration done_by(const Attempt& other) const;

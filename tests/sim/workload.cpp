@@ -22,7 +22,7 @@ Traffic random_traffic(SimRandom& random, const Geometry& detector) {
 
 Workload::Workload(Trial& trial, Traffic traffic)
     : trial_(trial), config_(trial.config), random_(trial.loop.random()), traffic_(traffic) {
-  repeat(traffic.every, &Workload::send);
+  repeat(traffic.every * (1 + trial.volley / 4), &Workload::send);
   repeat(traffic.command_every, &Workload::command);
   repeat(traffic.read_every, &Workload::read);
   repeat(trial.dump_every, &Workload::dump);
@@ -38,7 +38,10 @@ void Workload::repeat(Duration mean, void (Workload::*work)()) {
 }
 
 void Workload::send() {
-  for (int64_t left = random_.chance(traffic_.burst) ? random_.between(10, 80) : 1; left > 0; --left) {
+  const bool is_volley = trial_.volley > 1;
+  const size_t sender = is_volley ? random_.below(trial_.senders.size()) : 0;
+  const int64_t usual = is_volley ? random_.between(1, trial_.volley) : 1;
+  for (int64_t left = random_.chance(traffic_.burst) ? random_.between(10, 80) : usual; left > 0; --left) {
     // Recent decisions are the ones whose first attempt may still be under way.
     const size_t reach = std::min(sent_.size(), random_.one_of<size_t>({1, 10, sent_.size()}));
     Decision decision = fresh_decision();
@@ -54,7 +57,7 @@ void Workload::send() {
       decision.after = last.size() + random_.between(-play, play);
     }
     sent_.push_back(decision);
-    trial_.submit(std::move(decision), random_.below(trial_.senders.size()));
+    trial_.submit(std::move(decision), is_volley ? sender : random_.below(trial_.senders.size()));
   }
 }
 

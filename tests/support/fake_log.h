@@ -84,7 +84,7 @@ class FakeBlobs : public BlobStore {
 
   bool owns(Peer) const override { return false; }
   void put(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>) override {}
-  void put_page(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>,
+  void put_page(const BlobLabel&, std::vector<Bytes>, Checksum, std::function<void(BlobRef)>,
                 std::function<void(bool)>) override {}
   void put_again(const BlobRef&, const BlobLabel&, Bytes, std::function<void(BlobRef)>) override {}
   void survey(StorageId, std::function<void(PageSurvey)>) override {}
@@ -145,7 +145,7 @@ class FakeLog {
                      .run_page = PageNumber{1},
                      .first_page = first_page,
                      .dumps = dumps};
-    head = blobs.add(Bytes::join(std::array{encode(header_, newest_version), encode(body, newest_version)}));
+    head = blobs.add(Bytes::join(std::array{encode(header_, header_.format), encode(body, newest_version)}));
     blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
 

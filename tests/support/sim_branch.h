@@ -28,19 +28,39 @@ class SimWorld::Thread final : public Branch {
   void post_back(Work work) override { pass(std::move(work), up_, parent_); }
 
   bool adopt(Peer accepted) override {
-    PLUCK_CHECK(accepted >= first_accepted_peer);
-    Socket* const socket = parent_.find_open(accepted);
-    if (socket == nullptr) {
-      return false;
-    }
-    socket->world = &world_;
-    world_.sockets_.insert(parent_.sockets_.extract(accepted));
-    world_.post([world = &world_, accepted] { world->machine().on_open(accepted); });
-    return true;
+    return move(accepted, parent_, world_, down_, [] {});
   }
+  void give_back(Peer adopted, Work then) override { move(adopted, world_, parent_, up_, std::move(then)); }
 
  private:
   using Queue = std::shared_ptr<std::deque<Work>>;
+
+  bool move(Peer peer, SimWorld& from, SimWorld& to, const Queue& queue, Work then) {
+    PLUCK_CHECK(peer >= first_accepted_peer);
+    Socket* const socket = from.find_open(peer);
+    if (socket == nullptr) {
+      pass(std::move(then), queue, to);
+      return false;
+    }
+    socket->world = &to;
+    socket->put_off = 0;
+    to.sockets_.insert(from.sockets_.extract(peer));
+    const auto arrive = [socket, &to] {
+      for (size_t left = std::exchange(socket->put_off, {}).value_or(0); left > 0; --left) {
+        to.post([socket, &to] { to.receive(*socket); });
+      }
+      if (socket->state == Socket::State::open) {
+        to.machine().on_open(socket->peer);
+      }
+    };
+    pass(
+        [arrive, then = std::move(then)]() mutable {
+          arrive();
+          then();
+        },
+        queue, to);
+    return true;
+  }
 
   void pass(Work work, const Queue& queue, SimWorld& to) {
     if (!world_.alive()) {
@@ -62,8 +82,16 @@ class SimWorld::Thread final : public Branch {
   Queue up_ = std::make_shared<std::deque<Work>>();
 };
 
-inline std::unique_ptr<Branch> SimWorld::branch(const std::string& /*name*/) {
-  return std::make_unique<Thread>(*this, *branches_.emplace_back(&network_.worlds_.emplace_back(this)));
+inline std::unique_ptr<Branch> SimWorld::branch(const std::string& name) {
+  branches_.emplace_back(&network_.worlds_.emplace_back(this))->name_ = name;
+  return std::make_unique<Thread>(*this, *branches_.back());
+}
+
+inline std::vector<SimWorld*> SimWorld::branches_named(std::string_view name) const {
+  std::vector<SimWorld*> found;
+  std::ranges::copy_if(branches_, std::back_inserter(found),
+                       [&](SimWorld* each) { return each->name_ == name; });
+  return found;
 }
 
 }  // namespace pluck

@@ -207,6 +207,10 @@ inline void SimWorld::receive(Socket& socket) {
     socket.world->post([&socket] { socket.world->receive(socket); });
     return;
   }
+  if (socket.put_off) {
+    ++*socket.put_off;
+    return;
+  }
   const Segment segment = std::move(socket.arrived.front());
   socket.arrived.pop_front();
   if (socket.state == Socket::State::closed) {

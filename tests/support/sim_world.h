@@ -78,6 +78,7 @@ class SimWorld final : public World, public SimProcess {
     }
   }
   std::unique_ptr<Branch> branch(const std::string& name) override;
+  std::vector<SimWorld*> branches_named(std::string_view name) const;
 
  private:
   class Thread;
@@ -97,6 +98,7 @@ class SimWorld final : public World, public SimProcess {
     std::deque<Segment> arrived;  ///< From the other end, and not yet read.
     size_t unread_bytes = 0;
     bool carrying = false;
+    std::optional<size_t> put_off;  ///< While it moves between threads: how many segments wait for that.
   };
 
   Socket* find_open(Peer peer) const;
@@ -111,6 +113,7 @@ class SimWorld final : public World, public SimProcess {
   SimNetwork& network_;
   NodeId self_;
   FormatVersion spoken_;  ///< The highest version that it offers.
+  std::string name_;      ///< Of a branch.
   std::vector<SimWorld*> branches_;
   std::set<Peer> dialled_;  ///< Open, or being dialled.
   std::set<Peer> kept_open_;

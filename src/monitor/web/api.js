@@ -105,6 +105,15 @@ export function getPeek(wanted, signal) {
 }
 
 /**
+ * @param {Record<string, string>} region
+ * @param {AbortSignal} signal
+ * @returns {Promise<Channels>}
+ */
+export function getChannels(region, signal) {
+  return call('channels', region, {signal});
+}
+
+/**
  * @param {string} action
  * @param {number} run
  */

@@ -22,11 +22,11 @@ let shown = null;
 let dragStart = null;
 
 /** @param {SavedRecord} record */
-function describeRecord({key, type, t, begin, end, modules, complete}) {
+function describeRecord({run, key, type, t, begin, end, modules, complete}) {
   const facts = [
     `key ${key}`,
     type && `type ${type}`,
-    `t = ${t} (${utc(t)})`,
+    `t = ${t} (${utc(t, run)})`,
     `${offset(nanosecondsBetween(begin, end))} long`,
     `modules ${runsOf(modules)}`,
     complete ? 'complete' : 'incomplete',

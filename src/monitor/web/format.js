@@ -53,26 +53,34 @@ export function offset(nanoseconds) {
   return nanoseconds === 0 ? '0' : scaled(nanoseconds, units, exact);
 }
 
-let clockOffset = 0n;
+let clockOffset = 0;
+/** @type {Run['clock_offsets']} */
+let offsetsOfRuns = [];
 
 /** @param {Overview} overview It tells how far detector time is ahead of dates. */
 export function followClockOffset(overview) {
-  clockOffset = BigInt(overview.clock_offset_ns);
+  clockOffset = overview.clock_offset_ns;
+  offsetsOfRuns = overview.run ? overview.run.clock_offsets : offsetsOfRuns;
 }
 
 /**
  * As in RFC 3339, to the nanosecond.
  * @param {DetectorTime} time
+ * @param {number} [run] Whose time it is, if any run's.
  */
-export function utc(time) {
-  const since1970 = BigInt(time) - clockOffset;
+export function utc(time, run) {
+  const own = run ? offsetsOfRuns.filter((each, i) => i === 0 || each.first_run <= run).pop() : undefined;
+  const since1970 = BigInt(time) - BigInt(own ? own.ns : clockOffset);
   const second = new Date(Number(since1970 / 1000000n)).toISOString().slice(0, 19);
   return `${second}.${String(since1970).padStart(9, '0').slice(-9)}Z`;
 }
 
-/** @param {DetectorTime} time */
-export function utcSecond(time) {
-  return `${utc(time).slice(0, 19)}Z`;
+/**
+ * @param {DetectorTime} time
+ * @param {number} [run]
+ */
+export function utcSecond(time, run) {
+  return `${utc(time, run).slice(0, 19)}Z`;
 }
 
 /**

@@ -1,6 +1,7 @@
 // The newest samples of a module or a link, straight from the buffers. Nothing is asked while it is off.
 import {getPeek, messageOf} from './api.js';
 import {timeAxis, wireAxis} from './axes.js';
+import {showChannels} from './channels.js';
 import {gapItems} from './display.js';
 import {find, part, setText, shape} from './dom.js';
 import {count, utc} from './format.js';
@@ -17,6 +18,7 @@ const number = find('live-number', HTMLInputElement);
 const length = find('live-length', HTMLSelectElement);
 
 let isOn = false;
+let hasFinders = false;
 let underWay = new AbortController();
 
 /**
@@ -81,20 +83,43 @@ function drawNothing(note) {
   setText('live-state', note);
 }
 
-/** @param {AbortSignal} signal */
-async function keepLooking(signal) {
+/**
+ * @param {Record<string, string>} region
+ * @param {AbortSignal} signal
+ */
+async function showSamples(region, signal) {
+  const size = {length: length.value, rows: 800, columns: canvas.clientWidth || 1};
+  const answer = await getPeek({...region, ...size}, signal).catch(messageOf);
+  if (!signal.aborted) {
+    typeof answer === 'string' ? drawNothing(`No samples: ${answer}`) : draw(new Raster(answer));
+  }
+}
+
+/**
+ * @param {typeof showSamples} show
+ * @param {number} pauseMs
+ * @param {AbortSignal} signal
+ */
+async function keepLooking(show, pauseMs, signal) {
   while (!signal.aborted) {
     if (!document.hidden) {
-      const region = {[kind.value]: number.value, length: length.value};
-      const size = {rows: 800, columns: canvas.clientWidth || 1};
-      const answer = await getPeek({...region, ...size}, signal).catch(messageOf);
-      if (signal.aborted) {
-        return;
-      }
-      typeof answer === 'string' ? drawNothing(`No samples: ${answer}`) : draw(new Raster(answer));
+      await show({[kind.value]: number.value}, signal);
     }
-    await new Promise((resolve) => setTimeout(resolve, refreshMs));
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
   }
+}
+
+/** @type {typeof showSamples} */
+async function showChannelsIfAny(region, signal) {
+  part('channels').hidden = !hasFinders;
+  if (hasFinders) {
+    await showChannels(region, signal);
+  }
+}
+
+/** @param {Overview} overview */
+export function followFinders({roles}) {
+  hasFinders = roles.some(({name}) => name === 'finder');
 }
 
 /** @param {boolean} on */
@@ -105,7 +130,8 @@ function watch(on) {
   setText('live-switch', on ? 'Freeze' : 'Watch');
   if (on) {
     part('live-view').hidden = false;
-    keepLooking(underWay.signal);
+    keepLooking(showSamples, refreshMs, underWay.signal);
+    keepLooking(showChannelsIfAny, 2 * refreshMs, underWay.signal);
   }
 }
 

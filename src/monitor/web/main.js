@@ -1,6 +1,4 @@
 // Keeps the page up to date, and makes it plain when it is not.
-import './live.js';
-
 import {getOverview, messageOf, takeTokenFromAddress, Unauthorized, useToken} from './api.js';
 import {showCharts} from './charts.js';
 import {rampGradient} from './colours.js';
@@ -8,6 +6,7 @@ import {showRun} from './controls.js';
 import {find, part, setText} from './dom.js';
 import {followClockOffset} from './format.js';
 import {followHistory} from './history.js';
+import {followFinders} from './live.js';
 import {showModules} from './modules.js';
 import {showDisks, showNodes} from './nodes.js';
 import {followRuns} from './runs.js';
@@ -17,7 +16,7 @@ import {showAlarms, showFigures} from './summary.js';
 const refreshMs = 1000;
 const views = [
   followClockOffset, showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks,
-  followRun, followRuns, followHistory
+  followRun, followRuns, followHistory, followFinders
 ];
 
 /** @param {boolean} signedIn */

@@ -1,4 +1,5 @@
-// The list of runs. It is read from the log when a run begins or ends, and otherwise now and then.
+// The list of runs. It is read from the log when a run begins, ends or leaves the disks, and otherwise now
+// and then.
 import {getRuns, messageOf} from './api.js';
 import {element, part, pickableRow, setChildren, setText} from './dom.js';
 import {count, duration, nanosecondsBetween, utcSecond} from './format.js';
@@ -19,8 +20,8 @@ function rowOf(
     {run, phase, started_at: start, stopped_at: stop, saved, incomplete, samples, comment, lacks}) {
   const cells = [
     element('td', '', String(run)),
-    element('td', 'time', start ? utcSecond(start) : '?'),
-    stop ? element('td', 'time', utcSecond(stop)) : element('td', phase || '', phase || '?'),
+    element('td', 'time', start ? utcSecond(start, run) : '?'),
+    stop ? element('td', 'time', utcSecond(stop, run)) : element('td', phase || '', phase || '?'),
     element('td', '', start && stop ? duration(nanosecondsBetween(start, stop) / 1e9) : ''),
     element('td', '', saved === null ? '?' : count(saved)),
     element('td', incomplete ? 'warning' : '', incomplete === null ? '?' : count(incomplete)),
@@ -65,7 +66,7 @@ export function followRuns({run}) {
     firstListed = Infinity;
     setText('runs-state', '');
   }
-  const state = `${run.number} ${run.phase}`;
+  const state = `${run.number} ${run.phase} ${run.moves}`;
   if (run.number > 0 && !isLoading &&
       (state !== loadedFor || (performance.now() > loadAt && !document.hidden))) {
     loadedFor = state;

@@ -47,7 +47,7 @@ function choose(row, record) {
 function rowOf(record) {
   const {run, trigger, t, key, type, modules, complete} = record;
   const cells = [
-    element('td', '', `${run} / ${trigger}`), element('td', 'time', utc(t)),
+    element('td', '', `${run} / ${trigger}`), element('td', 'time', utc(t, run)),
     ...[key, type, runsOf(modules)].map((text) => element('td', '', text)),
     element('td', 'warning', complete ? '' : 'gaps')
   ];

@@ -108,7 +108,9 @@ function archiveFigures(archive) {
     return [];
   }
   const room = archive.free_bytes === null ? '' : `, room for ${bytes(archive.free_bytes)}`;
-  return [figure('Archive lag', duration(archive.lag_s), `${bytes(archive.waiting_bytes)} wait${room}`)];
+  const runs = archive.waiting_runs > 0 ? `\nearlier runs among them: ${count(archive.waiting_runs)}` : '';
+  return [figure(
+      'Archive lag', duration(archive.lag_s), `${bytes(archive.waiting_bytes)} wait${room}${runs}`)];
 }
 
 /** @param {Dump} dump */

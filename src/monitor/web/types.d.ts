@@ -29,6 +29,10 @@ interface Run {
   saved: number;
   incomplete: number;
   refused: number;
+  /** Ascending. Each holds up to the next, and the first also for all earlier runs. */
+  clock_offsets: Array<{first_run: number, ns: number}>;
+  /** It rises whenever a run is archived or released. */
+  moves: number;
 }
 
 interface ModuleStatus {
@@ -97,7 +101,7 @@ interface Overview {
   modules: ModuleStatus[];
   roles: Array<{name: string, states: string[]}>;
   disks: Disk[];
-  archive: {lag_s: number, waiting_bytes: number, free_bytes: number|null}|null;
+  archive: {lag_s: number, waiting_bytes: number, waiting_runs: number, free_bytes: number|null}|null;
   dumps: Dump[];
   dump_room: {now_s: number}|null;
   single_copy_blobs: number|null;
@@ -154,4 +158,20 @@ interface Picture extends View {
   /** Base64 of a byte for each cell: 0, or 1 + a place in `reasons`. */
   gaps: string;
   reasons: string[];
+}
+
+interface Channel {
+  link: number;
+  channel: number;
+  pedestal: number;
+  noise: number;
+  rate_hz: number;
+  condition: string;
+}
+
+interface Channels {
+  links: Span;
+  channels_per_link: number;
+  threshold: number;
+  channels: Channel[];
 }

@@ -9,6 +9,7 @@
 #include "log/volumes.h"
 #include "trigger/commit/late_witnesses.h"
 #include "trigger/commit/logged_arrears.h"
+#include "trigger/commit/scribe.h"
 #include "trigger/model/dump_hits.h"
 #include "trigger/model/lead_timers.h"
 
@@ -33,7 +34,8 @@ constexpr size_t boots_logged = 3;
 /// More than a stall has pages before they come only once a second.
 constexpr size_t most_slow_commits_in_etcd = 4000;
 constexpr size_t page_bytes = 4U << 20;
-constexpr size_t usual_header_bytes = 2048;
+/// Apart from its decision, modules, packs and gaps.
+constexpr size_t entry_bytes = 16;
 constexpr size_t gap_bytes = 24;
 constexpr size_t max_uncommitted_bytes = 256U << 20;
 
@@ -46,6 +48,19 @@ std::vector<DecisionsWait> as_of(Instant written_at,
     }
   }
   return waits;
+}
+
+/// A dump's entries are made as those of a trigger.
+Rows batch_of_one(const TriggerRow& row) {
+  TriggerBatchMaker maker;
+  maker.add(row);
+  return maker.finish({}, false);
+}
+
+std::vector<RowGaps> gaps_of(const Rows& one, std::vector<Gap> missing) {
+  std::vector<RowGaps> gaps;
+  gaps.push_back({one.set().front(), std::move(missing)});
+  return gaps;
 }
 
 }  // namespace
@@ -187,58 +202,96 @@ LogState LogWriter::told_state() const {
   return told;
 }
 
+PageNumber LogWriter::append(const Rows& batch, BatchDecisions decisions) {
+  return append_accepted({batch, std::move(decisions)});
+}
+
 PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
-  draft_with_room(16 + candidate.encoded.size() + 2 * candidate.modules.size())
-      .add_accepted(trigger, candidate, state_.cursor);
-  if (arrivals_.empty() || stepped_at_ - arrivals_.back().second >= notable_wait) {
-    arrivals_.emplace_back(trigger, context_.world.now());
+  const Bytes encoded = Bytes::copy_of(candidate.encoded);
+  const uint32_t cursor_then =
+      candidate.sequential > 0
+          ? cursor_after(SequentialModules{candidate.sequential}, context_.config.detector, state_.cursor)
+          : state_.cursor;
+  return append_accepted({batch_of_one({.id = trigger,
+                                        .modules = candidate.modules,
+                                        .window = candidate.window,
+                                        .decision = candidate.id}),
+                          {{{encoded.view(), state_.cursor}}, {encoded}, encoded.size(), cursor_then},
+                          candidate.is_dump});
+}
+
+PageNumber LogWriter::append_accepted(PageDraft::Acceptances acceptances) {
+  const Rows& rows = acceptances.rows;
+  PLUCK_CHECK(rows.size() == acceptances.decisions.entries.size());
+  draft_with_room(entry_bytes * rows.size() + acceptances.decisions.bytes + 2 * rows.windows());
+  if (const Instant now = context_.world.now();
+      arrivals_.empty() || now - arrivals_.back().second >= notable_wait) {
+    arrivals_.emplace_back(rows.front().id, now);
   }
-  last_accepted_ = trigger;
-  ++state_.counts.accepted;
-  if (candidate.sequential > 0) {
-    state_.cursor =
-        cursor_after(SequentialModules{candidate.sequential}, context_.config.detector, state_.cursor);
-  }
+  last_accepted_ = rows.back().id;
+  state_.counts.accepted += rows.size();
+  state_.cursor = acceptances.decisions.cursor_after;
+  draft_.add(std::move(acceptances));
   return draft_page_;
 }
 
-size_t LogWriter::make_room_for_lists(RecordPacks packs, size_t gaps) {
-  if (draft_.lacks_room_for(packs)) {
+size_t LogWriter::make_room_for_lists(const PageDraft::Records& records) {
+  const RowSet rows = records.rows.set();
+  if (draft_.lacks_room_for(rows, *records.uses)) {
     seal();
   }
-  return 16 + 4 * packs.size() + gap_bytes * std::min(gaps, max_entry_gaps);
-}
-
-void LogWriter::append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
-                               const SharedLinks& awaited) {
-  if (missing.size() <= max_entry_gaps) {
-    draft_with_room(make_room_for_lists(packs, missing.size()));
-    draft_bytes_ += sizeof(PackRef) * draft_.add_saved(trigger, packs, std::move(missing), awaited);
+  size_t bytes = entry_bytes * rows.size();
+  for (const PackUse& use : *records.uses) {
+    bytes += sizeof(uint32_t) * (use.rows & rows).size();
   }
+  for (const RowGaps& gaps : records.gaps) {
+    bytes += gap_bytes * std::min(gaps.missing.size(), max_entry_gaps);
+  }
+  return bytes;
 }
 
-PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
-  draft_with_room(make_room_for_lists(packs, missing.size()));
-  merge_gaps(missing);
-  add_saved(trigger, packs, std::move(missing));
+PageNumber LogWriter::append(const Rows& rows, SharedUses uses, std::vector<RowGaps> gaps) {
+  return append_records({rows, std::move(uses), std::move(gaps), true});
+}
+
+PageNumber LogWriter::append_interim(const Rows& rows, SharedUses uses, std::vector<RowGaps> gaps,
+                                     const SharedLinks& awaited) {
+  return append_records({rows, std::move(uses), std::move(gaps), false, awaited});
+}
+
+PageNumber LogWriter::append_records(PageDraft::Records records) {
+  if (!records.rows.empty()) {
+    draft_with_room(make_room_for_lists(records));
+    add(std::move(records));
+  }
   return draft_page_;
 }
 
 PageNumber LogWriter::append(DumpSaved dump, std::vector<Gap> missing) {
   const TriggerId trigger = dump.accepted.trigger;
   PageDraft& draft = draft_with_room(encode(dump, stored_version).size() + gap_bytes * missing.size());
-  draft.add_event({run_of(trigger), hooks_.detector_now(), std::move(dump)});
-  add_saved(trigger, {}, std::move(missing));
+  draft.add(RunEvent{run_of(trigger), hooks_.detector_now(), std::move(dump)});
+  const Rows one = batch_of_one({.id = trigger});
+  add({one, std::make_shared<const std::vector<PackUse>>(), gaps_of(one, std::move(missing))}, true);
   return draft_page_;
 }
 
-void LogWriter::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
-  PLUCK_CHECK(missing.size() <= max_entry_gaps);
-  if (run_of(trigger) == state_.run) {
-    ++state_.counts.saved;
-    state_.counts.incomplete += missing.empty() ? 0 : 1;
+void LogWriter::add(PageDraft::Records records, bool is_dump) {
+  uint64_t incomplete = 0;
+  for (const auto& [place, missing] : records.gaps) {
+    PLUCK_CHECK(records.rows.set().contains(place) && missing.size() <= max_entry_gaps);
+    incomplete += missing.empty() ? 0 : 1;
   }
-  draft_bytes_ += sizeof(PackRef) * draft_.add_saved(trigger, packs, std::move(missing));
+  if (const TriggerId first = records.rows.front().id; records.awaited == nullptr) {
+    if (run_of(first) == state_.run) {
+      state_.counts.saved += records.rows.size();
+      state_.counts.incomplete += incomplete;
+    }
+    if (!is_dump) {
+      first_saved_ = std::min(first, first_saved_.value_or(first));
+    }
+  }
+  draft_bytes_ += sizeof(PackRef) * draft_.add(std::move(records));
 }
 
 void LogWriter::append_gap_part(TriggerId trigger, uint32_t number, std::vector<Gap>& gaps) {
@@ -246,16 +299,18 @@ void LogWriter::append_gap_part(TriggerId trigger, uint32_t number, std::vector<
   PLUCK_CHECK(gaps.size() > max_entry_gaps);
   GapPart part{trigger, number, {gaps.end() - max_entry_gaps, gaps.end()}};
   gaps.resize(gaps.size() - max_entry_gaps);
-  draft_with_room(gap_bytes * max_entry_gaps).add_event({run_of(trigger), {}, std::move(part)});
+  draft_with_room(gap_bytes * max_entry_gaps).add(RunEvent{run_of(trigger), {}, std::move(part)});
 }
 
 /// Readers merge these gaps: sorting millions would take long enough for a standby to take over.
-void LogWriter::append_with_last_part(TriggerId trigger, uint32_t number, RecordPacks packs,
-                                      std::vector<Gap> missing) {
-  const size_t bytes = make_room_for_lists(packs, missing.size());
-  append_gap_part(trigger, number, missing);
+PageNumber LogWriter::append_with_last_part(const Rows& one, uint32_t number, SharedUses uses,
+                                            std::vector<Gap> missing) {
+  PageDraft::Records record{one, std::move(uses), gaps_of(one, std::move(missing))};
+  const size_t bytes = make_room_for_lists(record);
+  append_gap_part(one.front().id, number, record.gaps.front().missing);
   draft_bytes_ += bytes;
-  add_saved(trigger, packs, std::move(missing));
+  add(std::move(record));
+  return draft_page_;
 }
 
 PageNumber LogWriter::append(RunEvent event) {
@@ -265,7 +320,7 @@ PageNumber LogWriter::append(RunEvent event) {
       std::holds_alternative<DeadTime>(event.what) || std::holds_alternative<DeadTimeBegan>(event.what)
           ? sizeof event + max_type_bytes
           : 0;
-  draft_with_room(bytes).add_event(std::move(event));
+  draft_with_room(bytes).add(std::move(event));
   return draft_page_;
 }
 
@@ -354,18 +409,14 @@ void LogWriter::seal() {
   hooks_.note_recorded(state_);
   state_.is_in_unwatched_outage = !run_clock_.is_set() && !run_clock_.has_watched_outage();
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
-  PageDraft::Finished page = draft_.finish(draft_page_);
-  page.contents.events.add(std::exchange(slowed_runs_, {}));
-  uncommitted_bytes_ += page.events.size() + page.entries.size();
-  const uint64_t room = padded_size(usual_header_bytes + page.events.size() + page.entries.size());
-  sealed_bytes_ += room;
-  count_volume_bytes(state_, room);
   choose_hits_page(state_, draft_page_);
-  uncommitted_.push_back({std::move(page.contents),
-                          page.events,
-                          page.entries,
-                          {last_accepted_, std::move(page.saved), without_repeated_hits(state_, draft_page_),
-                           draft_page_, draft_since_, std::move(page.interim)},
+  const size_t most_bytes = draft_bytes_ + draft_.list_bytes();
+  uncommitted_bytes_ += most_bytes;
+  uncommitted_.push_back({std::exchange(draft_, draft_.next()),
+                          most_bytes,
+                          std::exchange(slowed_runs_, {}),
+                          {last_accepted_, without_repeated_hits(state_, draft_page_), draft_page_,
+                           draft_since_, std::exchange(first_saved_, {})},
                           std::exchange(arrivals_, {}),
                           std::exchange(slow_commits_, {})});
   draft_bytes_ = 0;
@@ -375,7 +426,6 @@ void LogWriter::seal() {
 
 Instant LogWriter::step() {
   const Instant now = context_.world.now();
-  stepped_at_ = now;
   if (const std::vector<Witness> heads = context_.late_witnesses.take_given_up(); !heads.empty()) {
     Lineage& lineage = change_state().lineage;
     give_up_unexplained(lineage, heads);
@@ -418,27 +468,39 @@ Instant LogWriter::write_next_page(Instant now) {
   firmly_retired_ = firmly_retired(sealed.commit.state);
   RangeSet<PageNumber> ungated = hooks_.ungated_pages();
   ungated.add({witness_.passed() + 1, number});
-  const PageHeader header{.format = sealed.commit.state.version,
-                          .epoch = epoch(),
-                          .number = number,
-                          .written_at = hooks_.detector_now(),
-                          .state = sealed.commit.state,
-                          .firmly_retired = firmly_retired_,
-                          .contents = sealed.contents,
-                          .catalog = std::move(catalog_),
-                          .arrivals = as_of(now, sealed.arrivals),
-                          .slow_commits = sealed.slow_commits,
-                          .ungated = std::move(ungated)};
-  pace_.note_page(sealed.entries.size(), std::min(now - last_write_, idle_page_interval));
-  last_write_ = now;
-  store(header, sealed);
+  PageHeader header{.format = sealed.commit.state.version,
+                    .epoch = epoch(),
+                    .number = number,
+                    .written_at = hooks_.detector_now(),
+                    .state = sealed.commit.state,
+                    .firmly_retired = firmly_retired_,
+                    .contents = {.events = sealed.slowed_runs},
+                    .catalog = std::move(catalog_),
+                    .arrivals = as_of(now, sealed.arrivals),
+                    .slow_commits = sealed.slow_commits,
+                    .ungated = std::move(ungated)};
+  PageText text{std::move(header), std::move(sealed.draft), sealed.most_bytes};
+  const Duration after_last = std::min(now - std::exchange(last_write_, now), idle_page_interval);
+  writing_ = true;
+  if (context_.scribe == nullptr) {
+    store(encode_page(text), after_last);
+  } else {
+    context_.scribe->encode(std::move(text), lifetime_.guard([this, after_last](EncodedPage page) {
+      store(std::move(page), after_last);
+    }));
+  }
   return never;
 }
 
-void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
+void LogWriter::store(EncodedPage page, Duration after_last) {
+  const PageHeader& header = page.header;
+  const std::vector<Bytes>& parts = page.parts;
+  pace_.note_page(parts.back().size(), after_last);
+  const uint64_t room = padded_size(total_size(parts));
+  sealed_bytes_ += room;
+  count_volume_bytes(state_, room);
   const BlobKind kind = header.number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
   const BlobLabel label{.kind = kind, .epoch = epoch(), .page = header.number};
-  const std::vector<Bytes> parts{encode(header, header.format), sealed.events, sealed.entries};
   const auto on_two = [this, header, label, parts](const BlobRef& ref) {
     if (pages_to_share_.erase(header.number) > 0) {
       context_.blobs.share_page(ref, label, parts);
@@ -450,18 +512,17 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
     uncommitted_[header.number - committed_page_ - 1].ref = ref;
   };
   // The page may never be committed, so it reserves only what follows from the state that is.
-  const auto on_third = [this, kind, page = header.number,
+  const auto on_third = [this, kind, number = header.number,
                          reserve = reserve_of(committed_state_)](bool stored) {
-    third_copy_.on_third(page);
-    witness_.on_third_copy(page, stored, committed_state_.retired);
+    third_copy_.on_third(number);
+    witness_.on_third_copy(number, stored, committed_state_.retired);
     if (stored && kind == BlobKind::page) {
       state_.reserved_through = std::max(state_.reserved_through, reserve);
-      third_page_ = std::max(third_page_, page);
+      third_page_ = std::max(third_page_, number);
     }
   };
-  writing_ = true;
   third_copy_.begin_page(header);
-  context_.blobs.put_page(label, parts, lifetime_.guard(on_two), lifetime_.guard(on_third));
+  context_.blobs.put_page(label, parts, page.sum, lifetime_.guard(on_two), lifetime_.guard(on_third));
 }
 
 Duration LogWriter::swap_interval() const {
@@ -556,13 +617,13 @@ void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
 /// None unless the page has waited long by now. Only pages with triggers count, so the page that tells of one
 /// leads to no further page.
 RangeSet<RunNumber> LogWriter::runs_slowed_by(const Sealed& page) const {
-  const std::vector<TriggerId>& saved = page.commit.saved;
-  if (context_.world.now() - page.written_at < notable_wait || (page.arrivals.empty() && saved.empty())) {
+  const std::optional<TriggerId> saved = page.commit.first_saved;
+  if (context_.world.now() - page.written_at < notable_wait || (page.arrivals.empty() && !saved)) {
     return {};
   }
   const TriggerId last = page.commit.last_accepted;
-  const TriggerId first = std::min(saved.empty() ? last : std::ranges::min(saved),
-                                   page.arrivals.empty() ? last : page.arrivals.front().first);
+  const TriggerId first =
+      std::min(saved.value_or(last), page.arrivals.empty() ? last : page.arrivals.front().first);
   return {{{run_of(first), run_of(last) + 1}}};
 }
 
@@ -581,7 +642,7 @@ void LogWriter::add_slow_commits(Office& desired) const {
   for (const Sealed& page : uncommitted_) {
     if (page.commit.page > written_page_ && !page.slow_commits.empty()) {
       std::ranges::copy(page.slow_commits, std::back_inserter(desired.slow_commits));
-      desired.slowed_runs.add(page.contents.events);
+      desired.slowed_runs.add(page.slowed_runs);
     } else if (const auto runs =
                    page.commit.page <= written_page_ ? runs_slowed_by(page) : RangeSet<RunNumber>{};
                !runs.empty()) {
@@ -601,7 +662,7 @@ void LogWriter::adopt(const Office& office) {
     PLUCK_CHECK(!uncommitted_.empty());
     Sealed sealed = std::move(uncommitted_.front());
     uncommitted_.pop_front();
-    uncommitted_bytes_ -= sealed.events.size() + sealed.entries.size();
+    uncommitted_bytes_ -= sealed.most_bytes;
     reached = sealed.ref;
     committed_page_ = sealed.commit.page;
     committed_state_ = sealed.commit.state;

@@ -8,7 +8,7 @@
 
 #include "core/lifetime.h"
 #include "format/page.h"
-#include "trigger/commit/page_draft.h"
+#include "trigger/commit/page_encoding.h"
 #include "trigger/commit/page_pace.h"
 #include "trigger/commit/third_copy_wait.h"
 #include "trigger/commit/third_witness.h"
@@ -19,8 +19,8 @@
 
 namespace pluck {
 
-/// The leader's end of the run log: entries gather in a draft, drafts become pages on two storage nodes, and
-/// a swap in etcd commits them.
+/// The leader's end of the run log: entries gather in a draft, the Scribe makes pages of the drafts, those
+/// go to two storage nodes, and a swap in etcd commits them.
 ///
 /// One page is written at a time, while the commit of the one before may be under way. The first page of an
 /// epoch is an opening page; the second is written only once that is committed, and the log is open only once
@@ -38,11 +38,10 @@ class LogWriter {
   };
   struct Commit {
     TriggerId last_accepted;
-    std::vector<TriggerId> saved;
     LogState state;
     PageNumber page;
-    Instant since;                                           ///< When the page got its first entry.
-    std::vector<std::pair<TriggerId, SharedLinks>> interim;  ///< With the links that each awaits.
+    Instant since;                         ///< When the page got its first entry.
+    std::optional<TriggerId> first_saved;  ///< The lowest that it has a record of, dumps aside.
   };
   struct Hooks {
     std::function<DetectorTime()> detector_now;
@@ -79,7 +78,9 @@ class LogWriter {
   bool prepare_deletion(PageNumber page, Instant since);
   /// The page that has the next change to the state.
   PageNumber draft_page() const { return draft_page_; }
-  /// The room that one copy of this leader's pages takes, roughly.
+  /// No entry that is appended from now on is written any sooner.
+  Instant next_page_at() const { return last_write_ + pace_.interval(); }
+  /// The room that one copy of this leader's written pages takes, roughly.
   uint64_t sealed_bytes() const { return sealed_bytes_; }
   /// The pages before it are committed, and all their triggers and records have been called `saved`.
   PageNumber first_unsettled_page() const;
@@ -97,18 +98,22 @@ class LogWriter {
   /// The committed state, but with the refusals that clients have been told by now.
   LogState told_state() const;
 
-  // Each returns the page that will hold the entry.
+  // Each returns the one page that will hold the entries.
+  /// A whole new batch.
+  PageNumber append(const Rows& batch, BatchDecisions decisions);
+  /// For a dump.
   PageNumber append(TriggerId trigger, const Candidate& candidate);
-  PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
+  /// Records. None may have more than max_entry_gaps, and they need not be merged.
+  PageNumber append(const Rows& rows, SharedUses uses, std::vector<RowGaps> gaps);
+  PageNumber append_interim(const Rows& rows, SharedUses uses, std::vector<RowGaps> gaps,
+                            const SharedLinks& awaited);
   PageNumber append(RunEvent event);
-  /// Commit::saved leaves it out. The gaps must be merged.
+  /// The gaps must be merged.
   PageNumber append(DumpSaved dump, std::vector<Gap> missing);
   /// For a record with very many gaps. Each moves max_entry_gaps of the gaps into a GapPart of this number.
   void append_gap_part(TriggerId trigger, uint32_t number, std::vector<Gap>& gaps);
-  void append_with_last_part(TriggerId trigger, uint32_t number, RecordPacks packs, std::vector<Gap> missing);
-  /// One with more gaps than an entry may have is left out.
-  void append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
-                      const SharedLinks& awaited);
+  PageNumber append_with_last_part(const Rows& one, uint32_t number, SharedUses uses,
+                                   std::vector<Gap> missing);
 
   /// Announces the log's end, or marks it as clean if every page that a takeover could start from announces
   /// it. Hosts go down at their own pace, so later pages and leaders repeat that for a while, unless a run is
@@ -130,9 +135,9 @@ class LogWriter {
 
  private:
   struct Sealed {
-    PageContents contents;
-    Bytes events;
-    Bytes entries;
+    PageDraft draft;  ///< Until its turn to be written.
+    size_t most_bytes = 0;
+    RangeSet<RunNumber> slowed_runs;
     Commit commit;
     std::vector<std::pair<TriggerId, Instant>> arrivals;
     std::vector<SlowCommit> slow_commits;
@@ -141,16 +146,18 @@ class LogWriter {
   };
 
   PageDraft& draft_with_room(size_t bytes);
-  /// Returns the bytes of the entry.
-  size_t make_room_for_lists(RecordPacks packs, size_t gaps);
-  void add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
+  PageNumber append_accepted(PageDraft::Acceptances acceptances);
+  PageNumber append_records(PageDraft::Records records);
+  /// Returns the bytes of the entries.
+  size_t make_room_for_lists(const PageDraft::Records& records);
+  void add(PageDraft::Records records, bool is_dump = false);
   /// Whether the page is committed, and it or a later one is on three storage nodes, if so many are in
   /// service.
   bool is_on_three_nodes(PageNumber page) const;
   void widen_deletions(Instant now);
   void seal();
   Instant write_next_page(Instant now);
-  void store(const PageHeader& header, const Sealed& sealed);
+  void store(EncodedPage page, Duration after_last);
   Duration swap_interval() const;
   Instant swap_if_due(Instant now);
   void on_swap(const Office& desired, const Register::Reply& reply);
@@ -176,12 +183,13 @@ class LogWriter {
   PageDraft draft_;
   size_t draft_bytes_ = 0;  ///< An upper bound.
   Instant draft_since_ = never;
+  std::optional<TriggerId> first_saved_;                 ///< As in Commit.
   std::vector<std::pair<TriggerId, Instant>> arrivals_;  ///< Of the draft's first decision, and some others.
   std::vector<SlowCommit> slow_commits_;                 ///< For the draft.
   RangeSet<RunNumber> slowed_runs_;                      ///< Those with triggers in these commits.
   PageNumber draft_page_;
   std::deque<Sealed> uncommitted_;
-  size_t uncommitted_bytes_ = 0;
+  size_t uncommitted_bytes_ = 0;  ///< An upper bound.
   uint64_t sealed_bytes_ = 0;
 
   std::vector<CatalogEntry> catalog_;  ///< For the next page to be written.
@@ -196,7 +204,6 @@ class LogWriter {
   bool writing_ = false;
   PagePace pace_{context_.config};
   Instant last_write_;
-  Instant stepped_at_;  ///< Saves reading the clock for each decision.
   Instant clean_end_lapses_at_ = never;
   PageNumber marked_page_;  ///< By the last mark_end().
 

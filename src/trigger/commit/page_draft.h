@@ -2,55 +2,66 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "format/page.h"
-#include "trigger/model/candidate.h"
 #include "trigger/model/interim_record.h"
-#include "trigger/model/record_packs.h"
+#include "trigger/model/pack_uses.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
-/// The entries of the next log page. Decisions go into it as their clients encoded them.
+/// The entries of a log page, as the Rows that they are to be made of. It gives each list of packs its place,
+/// and does nothing for each trigger: that is left to encode_page().
 class PageDraft {
  public:
-  /// The encoded PageBody is `events` and then `entries`.
-  struct Finished {
-    PageContents contents;
-    Bytes events;
-    Bytes entries;
-    std::vector<TriggerId> saved;
-    std::vector<std::pair<TriggerId, SharedLinks>> interim;
+  struct Acceptances {
+    Rows rows;  ///< A whole batch.
+    BatchDecisions decisions;
+    bool is_dump = false;
+  };
+  struct Records {
+    Rows rows;
+    SharedUses uses;
+    std::vector<RowGaps> gaps;
+    bool merges_gaps = false;
+    SharedLinks awaited;  ///< Null unless they are interim records.
   };
 
-  void add_accepted(TriggerId trigger, const Candidate& candidate, uint32_t cursor);
-  /// With `awaited` it is an interim record. Returns how many of its single packs are new to this page.
-  size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
-                   const SharedLinks& awaited = {});
+  void add(Acceptances acceptances);
+  /// Returns how many of their single packs are new to this page.
+  size_t add(Records records);
+  void add(RunEvent event) { body_.events.push_back(std::move(event)); }
   /// Whether the page has so many lists of packs that it should take no others, and lacks one of these.
-  bool lacks_room_for(std::span<const ListedPacks> lists) const;
-  void add_event(RunEvent event) { body_.events.push_back(std::move(event)); }
+  bool lacks_room_for(RowSet rows, std::span<const PackUse> uses) const;
+  /// An empty draft with room for as much again.
+  PageDraft next() const;
 
-  /// Leaves the draft empty, with room for as much again.
-  Finished finish(PageNumber number);
+  /// It lacks the accepted, saved and interim entries.
+  const PageBody& body() const { return body_; }
+  const std::vector<Acceptances>& acceptances() const { return acceptances_; }
+  const std::vector<Records>& records() const { return records_; }
+  /// In PageBody::packs for a list of one pack, and otherwise in PageBody::pack_lists.
+  uint32_t place_of(const PackUse& use) const { return list_places_.at(use.list.get()); }
+  size_t accepted_count() const { return accepted_count_; }
+  size_t saved_count() const { return saved_count_; }
+  /// An upper bound, with the packs that only the lists name.
+  size_t list_bytes() const { return list_bytes_; }
 
  private:
-  Saved& add_interim(TriggerId trigger, const SharedLinks& awaited);
-  uint32_t place_of(const PackRef& pack);
-  uint32_t place_of(const PackList& list);
+  uint32_t add_pack(const PackRef& pack);
+  uint32_t add_list(std::span<const PackRef> list);
 
-  uint64_t serial_ = 1;  ///< For HeldList::draft.
-  PageBody body_;        ///< But for `accepted` and `saved`, which are encoded while they are in the cache.
-  Encoder accepted_{stored_version};
-  uint64_t accepted_count_ = 0;
-  Encoder saved_{stored_version};
-  std::vector<TriggerId> saved_triggers_;
-  Saved last_saved_;  ///< For its memory.
-  PageContents contents_;
-  std::vector<std::pair<TriggerId, SharedLinks>> interim_;
+  PageBody body_;
+  std::vector<Acceptances> acceptances_;
+  std::vector<Records> records_;
+  size_t accepted_count_ = 0;
+  size_t saved_count_ = 0;
   absl::flat_hash_map<BlobId, uint32_t> pack_places_;
-  absl::flat_hash_map<PackList, uint32_t> list_places_;
-  size_t list_bytes_ = 0;  ///< An upper bound, with the packs that only the lists name.
+  /// `records_` keeps the lists alive, so no other has the same address.
+  absl::flat_hash_map<const std::vector<PackRef>*, uint32_t> list_places_;
+  size_t list_bytes_ = 0;
 };
 
 }  // namespace pluck

@@ -27,11 +27,11 @@ void Departures::close_modules() {
 /// A trigger that waits only for a node of other modules keeps no host from its maintenance.
 bool Departures::is_needed(Departure& departure, const ParkedDrafts& parked) {
   for (Budget budget; !budget.is_spent(); budget.spend(1 + departure.modules.size())) {
-    const Trigger* const next = unsaved_.after(departure.passed);
-    if (next == nullptr || next->id > departure.last_accepted) {
+    const UnsavedTriggers::Found next = unsaved_.after(departure.passed);
+    if (!next || next->id > departure.last_accepted) {
       return false;
     }
-    const Draft* const draft = parked.find(next->id);
+    const Draft* const draft = parked.find(next.entry->rows.batch(), next.place);
     if (draft == nullptr || std::ranges::any_of(departure.modules, [&](ModuleId module) {
           return draft->links->overlaps(context_.config.detector.links_of(module));
         })) {

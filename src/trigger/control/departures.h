@@ -5,7 +5,7 @@
 
 #include "format/trigger_messages.h"
 #include "trigger/commit/log_writer.h"
-#include "trigger/model/trigger_table.h"
+#include "trigger/model/unsaved.h"
 #include "trigger/sequencer/records/parked_drafts.h"
 
 namespace pluck {
@@ -15,11 +15,12 @@ namespace pluck {
 /// asker's connection ends, so a `pluck down` that gives up or is killed leaves nothing behind.
 class Departures {
  public:
-  Departures(const TriggerContext& context, LogWriter& log, TriggerTable& unsaved)
+  Departures(const TriggerContext& context, LogWriter& log, UnsavedTriggers& unsaved)
       : context_(context), log_(log), unsaved_(unsaved), is_closed_(context.config.detector.modules) {}
 
   void begin(Peer peer, uint64_t tag, const Depart& depart);
   bool is_closed(ModuleId module) const { return is_closed_[module.value]; }
+  bool is_any_closed() const { return !departures_.empty(); }
   void step(const ParkedDrafts& parked);
 
  private:
@@ -37,7 +38,7 @@ class Departures {
 
   TriggerContext context_;
   LogWriter& log_;
-  TriggerTable& unsaved_;
+  UnsavedTriggers& unsaved_;
   std::vector<Departure> departures_;
   std::vector<bool> is_closed_;
 };

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "log/archive_places.h"
+#include "log/clock_offsets.h"
+#include "log/damaged_volumes.h"
 #include "log/dumps.h"
 #include "log/hole.h"
 #include "log/reserve.h"
@@ -96,8 +98,18 @@ void RunControl::settle_inheritance() {
     }
   }
   finish_runs();
-  if (!restatement_) {
+  const RunNumber run = log_.state().run;
+  const Duration offset = context_.config.links.clock_offset;
+  const char* const why_it_ends =
+      !restatement_            ? "the log has lost its start"
+      : detector_has_changed() ? "the detector or its source of samples has changed"
+      : clock_offset_of(log_.state(), run).value_or(offset) != offset ? "clock_offset_s has changed"
+                                                                      : nullptr;
+  if (is_open() && why_it_ends != nullptr) {
     stop();
+    untold_.emplace_back(
+        log_.after_commit(),
+        Occurrence{"run_ended", fmt::format("run {} was ended, since {}", run, why_it_ends)});
   } else if (is_open()) {
     restate_after_ = PageNumber{};
   }
@@ -229,14 +241,15 @@ void RunControl::answer(Peer peer, uint64_t tag, const Result<>& result) {
   replies_.push_back({peer, log_.after_commit(), [this, peer, done] { context_.world.send(peer, done); }});
 }
 
-void RunControl::on_ask_head(Peer peer, AskHead ask) {
+void RunControl::on_ask_head(Peer peer, AskHead ask, const LostRecords* lost) {
   if (ask.wants_new_page) {
     log_.change_state();
   }
   replies_.push_back(
-      {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
+      {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask, lost] {
          Head head{ask.tag, log_.head().value(), log_.told_state(), clock_.now(), log_.committed_place()};
          head.state.lineage = context_.notes.complete(head.state.lineage);
+         head.suspects = suspects_among(head.state, lost);
          context_.world.send(peer, head);
        }});
 }
@@ -337,6 +350,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at, const std::string& co
   state.volumes.records = 0;
   state.cursor = 0;
   state.run_page = page;
+  note_clock_offset(state, context_.config.links.clock_offset);
   // The detector may have shrunk since they were excluded.
   state.excluded.remove({LinkId{context_.config.detector.links()}, LinkId{UINT32_MAX}});
   if (!state.excluded.empty()) {
@@ -395,9 +409,10 @@ void RunControl::stop(DetectorTime at) {
   }
 }
 
-void RunControl::on_saved(RunNumber run) {
+void RunControl::on_saved(RunNumber run, uint64_t triggers) {
   const auto found = unsaved_.find(run);
-  if (--found->second == 0) {
+  found->second -= triggers;
+  if (found->second == 0) {
     unsaved_.erase(found);
     finish_runs();
   }
@@ -481,6 +496,10 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
     PLUCK_TRY(check_can_archive_whole(log_.state(), release.run, context_.config.archive.is_on()));
   }
   LogState& state = log_.change_state();
+  // A release that is only repeated has compared no copies.
+  if (!state.released.contains(release.run) || !release.archive.empty()) {
+    note_damaged(state, volumes_of(release.run), release.damaged);
+  }
   state.released.add({release.run, release.run + 1});
   if (!release.last_look.empty()) {
     note_loss_accepted(state, release.run);

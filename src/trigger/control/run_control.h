@@ -16,6 +16,8 @@
 
 namespace pluck {
 
+struct LostRecords;
+
 /// Carries out operators' commands, and ends a stopping run once its last record and all its dead time are in
 /// the log. Every answer, an error too, waits until what it rests on is committed and etcd has confirmed the
 /// leader.
@@ -36,7 +38,8 @@ class RunControl {
   bool detector_has_changed() const;
 
   void on_command(Peer peer, const Command& command);
-  void on_ask_head(Peer peer, AskHead ask);
+  /// `lost` may be null, and must outlive this object.
+  void on_ask_head(Peer peer, AskHead ask, const LostRecords* lost);
   /// Stops taking triggers, if the run is open.
   void stop();
   /// Repeats in the next page what a reader that begins there needs: the configuration, and the latest run's
@@ -50,9 +53,9 @@ class RunControl {
 
   void note_archived_log(const ArchivedLog& archived) { prefix_.note_archived(archived); }
 
-  void on_accepted(RunNumber run) { ++unsaved_[run]; }
-  /// Call it straight after appending the record.
-  void on_saved(RunNumber run);
+  void on_accepted(RunNumber run, uint64_t triggers) { unsaved_[run] += triggers; }
+  /// Call it straight after appending the records.
+  void on_saved(RunNumber run, uint64_t triggers);
 
   /// `oldest_unsaved` is nothing if the clients of all triggers have been told `saved`.
   void step(std::optional<TriggerId> oldest_unsaved);

@@ -215,9 +215,8 @@ void DumpStage::log_a_record() {
     if (answers.is_complete && !samples_of(dump).empty()) {
       // It may have been accepted with a larger detector.
       const ModuleList& modules = dump.accepted.modules;
-      parts_.on_recorded(
-          {.window = dump.accepted.decision.window(),
-           .modules = ModuleList(modules.begin(), std::ranges::lower_bound(modules, ModuleId{modules_}))});
+      parts_.on_recorded(dump.accepted.decision.window(),
+                         {modules.begin(), std::ranges::lower_bound(modules, ModuleId{modules_})});
     }
     answers.saved_in = log_.append(std::move(saved), std::move(missing));
     close_dump(log_.change_state(), trigger, *answers.saved_in);

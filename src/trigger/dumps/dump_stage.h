@@ -32,7 +32,7 @@ class DumpStage {
     const ReadoutPromises& promises;
     DiskRoom& disks;
     /// For a complete record (R2).
-    std::function<void(const Trigger&)> on_recorded;
+    std::function<void(TimeRange window, std::span<const ModuleId>)> on_recorded;
   };
 
   /// The dumps that wait for unreachable nodes.

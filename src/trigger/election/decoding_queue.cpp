@@ -17,17 +17,27 @@ constexpr size_t least_offloaded_bytes = 8U << 10;
 Result<DecodedPage> decode_page(const Page& page, const Config& config) {
   Result<PageBody> body = page.body();
   PLUCK_TRY(body);
-  auto batch = std::make_shared<Batch>();
-  DecodedPage decoded{.accepted = batch};
+  DecodedPage decoded;
+  decoded.keys.reserve(body->accepted.size());
+  TriggerBatchMaker maker;
   for (const Accepted& accepted : std::exchange(body->accepted, {})) {
     const Decision& decision = accepted.decision;
-    decoded.triggers.push_back(accepted.trigger);
-    batch->traits.push_back({.is_dump = decision.dump, .share = share_of(decision.type, config)});
-    batch->ids.push_back(DecisionId::of(decision));
-    batch->fingerprints.push_back(fingerprint_of(decision));
-    batch->windows.push_back(decision.window());
-    batch->modules.insert(batch->modules.end(), accepted.modules.begin(), accepted.modules.end());
-    batch->module_starts.push_back(batch->modules.size());
+    const DecisionId id = DecisionId::of(decision);
+    decoded.keys.push_back({id, accepted.trigger, fingerprint_of(decision), decision.dump});
+    if (decision.dump) {
+      continue;
+    }
+    maker.add({.id = accepted.trigger,
+               .modules = accepted.modules,
+               .window = decision.window(),
+               .decision = id,
+               .share = static_cast<uint16_t>(share_of(decision.type, config))});
+    if (maker.is_full()) {
+      decoded.accepted.push_back(maker.finish({}, true));
+    }
+  }
+  if (!maker.empty()) {
+    decoded.accepted.push_back(maker.finish({}, true));
   }
   for (const Saved& saved : std::exchange(body->saved, {})) {
     decoded.saved.push_back({saved.trigger, saved.missing.empty()});

@@ -6,8 +6,9 @@
 #include <memory>
 #include <optional>
 
+#include "format/page.h"
 #include "log/hole.h"
-#include "trigger/model/batch.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
@@ -17,11 +18,16 @@ struct DecodedPage {
     TriggerId trigger;
     bool is_complete = false;
   };
+  struct Key {
+    DecisionId decision;
+    TriggerId trigger;
+    uint64_t fingerprint = 0;
+    bool is_dump = false;
+  };
 
-  /// The accepted decisions. The log has them already, so the batch has no sessions, tags or encoded
-  /// decisions. Nor has it settings or samples, since an earlier page names the detector.
-  SharedBatch accepted;
-  std::vector<TriggerId> triggers;  ///< By row.
+  std::vector<Key> keys;  ///< Of all accepted decisions.
+  /// Those that are no dumps. They have no samples or cohorts yet, since an earlier page names the detector.
+  std::vector<Rows> accepted;
   std::vector<Record> saved;
   PageBody rest;  ///< Without those two lists.
 };

@@ -24,7 +24,7 @@ void empty(Ledger& ledger) {
 
 /// The settings that stand in for lost ones may be of a smaller detector.
 void give_up_on_absent_modules(Ledger& ledger) {
-  for (const Trigger* next = ledger.unsaved.first(); next != nullptr;) {
+  for (auto next = ledger.unsaved.first(); next;) {
     const TriggerId id = next->id;
     if (!next->modules.empty() && next->modules.back().value >= ledger.settings.detector.modules) {
       ledger.give_up({id, id + 1});
@@ -39,8 +39,8 @@ void abandon_what_it_lacks(Ledger& ledger) {
   const TriggerId last = trigger_id(state.run, state.counts.accepted);
   for (const TriggerRange range : ledger.in_holes.ranges) {
     for (TriggerRange rest = range & TriggerRange{TriggerId{1}, last + 1}; !rest.empty();) {
-      const Trigger* known = ledger.unsaved.after(rest.begin - 1);
-      const TriggerId end = known == nullptr ? rest.end : std::min(known->id, rest.end);
+      const auto known = ledger.unsaved.after(rest.begin - 1);
+      const TriggerId end = known ? std::min(known->id, rest.end) : rest.end;
       state.abandoned.add({rest.begin, end});
       rest.begin = end + 1;
     }
@@ -51,10 +51,10 @@ void abandon_what_it_lacks(Ledger& ledger) {
 
 void Ledger::give_up(TriggerRange triggers) {
   const TriggerId before = std::max(triggers.begin, TriggerId{1}) - 1;
-  for (Trigger* next = unsaved.after(before); next != nullptr && next->id < triggers.end;) {
+  for (auto next = unsaved.after(before); next && next->id < triggers.end;) {
     const TriggerId id = next->id;
     keys.give_up(next->decision);
-    unsaved.erase(id);
+    unsaved.erase(*next.entry, next.set());
     interim.erase(id);
     next = unsaved.after(id);
   }
@@ -251,7 +251,7 @@ Result<> Follower::apply(const Page& page, const DecodedPage& body) {
   }
   apply_decisions(page.header.number, body);
   for (auto& [trigger, record] : interim_records_of(body.rest, last_awaited_)) {
-    if (ledger_.unsaved.find(trigger) != nullptr) {
+    if (ledger_.unsaved.find(trigger)) {
       ledger_.interim[trigger] = std::move(record);
     }
   }
@@ -276,37 +276,31 @@ Result<> Follower::apply(const Page& page, const DecodedPage& body) {
 }
 
 void Follower::apply_decisions(PageNumber page, const DecodedPage& body) {
-  constexpr uint32_t rows_ahead = 8;
-  const Batch& batch = *body.accepted;
-  for (uint32_t row = 0; row < batch.size(); ++row) {
-    ledger_.keys.prefetch(batch.ids[std::min(row + rows_ahead, batch.size() - 1)]);
-    ledger_.keys.add(batch.ids[row], body.triggers[row], batch.fingerprints[row]);
+  constexpr size_t keys_ahead = 8;
+  for (size_t place = 0; const DecodedPage::Key& key : body.keys) {
+    ledger_.keys.prefetch(body.keys[std::min(place++ + keys_ahead, body.keys.size() - 1)].decision);
+    ledger_.keys.add(key.decision, key.trigger, key.fingerprint);
     // The log's state has it while it is open, and afterwards its trace leads to a search.
-    if (batch.traits[row].is_dump) {
-      ledger_.keys.give_up(batch.ids[row]);
-      continue;
+    if (key.is_dump) {
+      ledger_.keys.give_up(key.decision);
     }
-    Trigger& trigger = ledger_.unsaved.add(body.triggers[row]);
-    trigger.decision = batch.ids[row];
-    trigger.page = page;
-    trigger.window = batch.windows[row];
-    const std::span<const ModuleId> modules = batch.modules_of(row);
-    trigger.modules.assign(modules.begin(), modules.end());
-    trigger.share = batch.traits[row].share;
+  }
+  for (const Rows& rows : body.accepted) {
+    ledger_.unsaved.add(rows, {page});
   }
 }
 
 void Follower::apply_records(const Page& page, std::span<const DecodedPage::Record> records) {
   std::optional<DetectorTime> earliest_window = DetectorTime::max();
   for (const DecodedPage::Record& saved : records) {
-    const Trigger* trigger = ledger_.unsaved.find(saved.trigger);
-    if (trigger == nullptr) {
+    const auto trigger = ledger_.unsaved.find(saved.trigger);
+    if (!trigger) {
       earliest_window.reset();
       continue;
     }
     earliest_window = std::min(earliest_window, std::optional(trigger->window.begin));
     ledger_.keys.mark_saved(trigger->decision, saved.is_complete);
-    ledger_.unsaved.erase(saved.trigger);
+    ledger_.unsaved.erase(*trigger.entry, trigger.set());
     ledger_.interim.erase(saved.trigger);
   }
   if (!records.empty()) {
@@ -376,9 +370,9 @@ void Follower::finish() {
   for (const TriggerRange triggers : state.abandoned.ranges) {
     ledger_.give_up(triggers);
   }
-  for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {
+  for (auto next = ledger_.unsaved.first(); next;) {
     const TriggerId id = next->id;
-    if (is_settled(state, id, next->page) || is_in_closed_volume(state, id)) {
+    if (is_settled(state, id, next.entry->page) || is_in_closed_volume(state, id)) {
       ledger_.give_up({id, id + 1});
       next = ledger_.unsaved.after(id);
     } else {

@@ -8,7 +8,7 @@
 #include "trigger/election/decoding_queue.h"
 #include "trigger/model/interim_record.h"
 #include "trigger/model/key_index.h"
-#include "trigger/model/trigger_table.h"
+#include "trigger/model/unsaved.h"
 
 namespace pluck {
 
@@ -31,7 +31,7 @@ struct Ledger {
   ArchivedRuns archived_runs;  ///< The latest that could be read.
   DumpLog with_hits;           ///< As in the latest DumpLog::hits_page that could be read.
   KeyIndex keys;
-  TriggerTable unsaved;               ///< With what the log says of them.
+  LoggedTriggers unsaved;             ///< With what the log says of them.
   InterimRecords interim;             ///< Of some of those.
   UngatedPages ungated;               ///< The head, and those of its PageHeader::ungated.
   std::optional<Instant> current_at;  ///< When the log last had nothing that this lacks.

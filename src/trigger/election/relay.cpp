@@ -62,11 +62,11 @@ bool Relay::pass_on(Peer from, const Message& message) {
   if (from < first_accepted_peer) {
     heard_leader_at_ = world_.now();
   }
-  // The two connections may differ in version. Only one message differs with it, as a golden test checks.
-  const auto encode_anew = [&](const KnownConfiguration& known) { world_.send(found->second, known); };
+  // The two connections may differ in version. Only these messages differ with it, as a golden test checks.
+  const auto encode_anew = [&](const auto& body) { world_.send(found->second, body); };
   if (message.kind == NotLeader::kind) {
     world_.close(from);
-  } else if (!dispatch<KnownConfiguration>(message, encode_anew)) {
+  } else if (!dispatch<KnownConfiguration, Command, Head>(message, encode_anew)) {
     world_.transmit(found->second, message.kind, message.body, {});
     if (from >= first_accepted_peer && world_.queued_bytes(found->second) > most_queued_bytes) {
       world_.pause_reading(from);

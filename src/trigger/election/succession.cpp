@@ -9,7 +9,7 @@ HandoverState Succession::request(std::optional<uint32_t> successor) {
   const auto is_wanted = [=](const Colleague& one) { return !successor || one.node->index == successor; };
   if (const Colleague* const best = colleagues_.best(is_wanted); best != nullptr && !offer_) {
     spdlog::info("offering the lead to {} on an operator's word", best->node->name);
-    offer_ = {best, world_.now(), std::nullopt, "an operator ran `pluck handover`"};
+    offer_ = {best, world_.now(), std::nullopt, "an operator ran `pluck handover` or `pluck restart`"};
   }
   if (offer_) {
     return {named_ ? "the leader cannot commit"
@@ -32,7 +32,7 @@ Probe Succession::probe_for(const Node& colleague) const {
           .reason = is_chosen ? offer_->reason : ""};
 }
 
-void Succession::step(std::optional<Epoch> epoch, bool has_hung_porter) {
+void Succession::step(std::optional<Epoch> epoch, std::optional<std::string_view> hang) {
   const bool leads = epoch.has_value();
   const Instant now = world_.now();
   // A slow node may learn late that its last swap has succeeded.
@@ -44,8 +44,8 @@ void Succession::step(std::optional<Epoch> epoch, bool has_hung_porter) {
     offer_.reset();
   }
   const auto any = [](const Colleague& /*one*/) { return true; };
-  if (const Colleague* const best = leads && !offer_ && has_hung_porter ? colleagues_.best(any) : nullptr) {
-    offer_ = {best, now, std::nullopt, std::string(hung_porter)};
+  if (const Colleague* const best = leads && !offer_ && hang ? colleagues_.best(any) : nullptr) {
+    offer_ = {best, now, std::nullopt, std::string(hang.value_or(""))};
     spdlog::warn("offering the lead to {}: {}", best->node->name, offer_->reason);
   }
   const auto challenges = [epoch](const Colleague& one) { return one.fitness.challenges == epoch; };

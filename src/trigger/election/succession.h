@@ -7,8 +7,6 @@
 
 namespace pluck {
 
-inline constexpr std::string_view hung_porter = "its thread for clients stands still";
-
 /// The leader's side of a planned hand-over.
 ///
 /// 1. It offers the lead to a standby, and goes on working while that prepares (candidacy.h).
@@ -37,9 +35,9 @@ class Succession {
   /// long.
   bool is_complete() const { return offer_ && offer_->to->fitness.is_in_office; }
 
-  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow, some clients
-  /// are not heard, or a standby challenges it (challenge.h).
-  void step(std::optional<Epoch> epoch, bool has_hung_porter);
+  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow, a standby
+  /// challenges it (challenge.h), or `hang` tells of a thread that stands still.
+  void step(std::optional<Epoch> epoch, std::optional<std::string_view> hang);
 
  private:
   using Colleague = Colleagues::Colleague;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/archive_places.h"
+#include "log/damaged_volumes.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -163,7 +164,8 @@ void ArchiveDesk::take(uint32_t archiver, const ArchiveOutcome& outcome) {
                   number_of(outcome.volume), run_of(outcome.volume), nodes_[archiver].name,
                   noted.error().message);
   } else if (task.job.kind != Kind::supplement || state.volumes.freeable != log_.state().volumes.freeable ||
-             !(outcome.verified.log.pages - state.archived_pages).empty()) {
+             !(outcome.verified.log.pages - state.archived_pages).empty() ||
+             !list_the_same_damage(state.volumes, log_.state().volumes)) {
     log_.change_state() = std::move(state);
     on_archived_(outcome.verified.log);
   }

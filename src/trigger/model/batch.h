@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "format/page.h"
 #include "log/decision_id.h"
 #include "net/world.h"
+#include "trigger/model/sums.h"
 
 namespace pluck {
 
@@ -45,6 +47,11 @@ struct Batch {
   std::span<const ModuleId> modules_of(uint32_t row) const {
     return std::span(modules).subspan(module_starts[row], module_starts[row + 1] - module_starts[row]);
   }
+  /// Whatever its selector is.
+  uint32_t count_modules_of(uint32_t row) const {
+    return traits[row].takes_all ? settings->detector.modules
+                                 : traits[row].sequential + modules_of(row).size();
+  }
   /// The decision, as it goes into a page.
   ByteView encoded_of(uint32_t row) const {
     return encoded.view().subspan(encoded_starts[row], encoded_starts[row + 1] - encoded_starts[row]);
@@ -68,6 +75,8 @@ struct Batch {
   Bytes encoded;
 
   absl::flat_hash_map<uint32_t, std::string> problems;  ///< Of the rows that are not valid.
+  /// At least those of the valid rows. Nothing if one of them is a dump, or lasts for minutes.
+  std::optional<Sums> sums = Sums{};
 };
 
 using SharedBatch = std::shared_ptr<const Batch>;

@@ -11,6 +11,8 @@ constexpr Limit row_limit{"rows of a batch", 1024};
 constexpr Limit window_limit{"windows of a batch", 8192};
 /// For decisions with many hits.
 constexpr size_t most_bytes = 256U << 10;
+/// No sum of such windows overflows.
+constexpr int64_t most_summed_samples = 1 << 28;
 constexpr size_t usual_windows_per_row = 5;
 
 /// Calls `visit` with each column that has one element for each row.
@@ -97,6 +99,10 @@ bool BatchMaker::add_row(Decoder& decoder) {
   }
   if (row->validity != Validity::valid) {
     batch_.problems[batch_.size()] = std::move(row->problem);
+  } else if (row->is_dump || row->samples.size() > most_summed_samples) {
+    batch_.sums.reset();
+  } else if (batch_.sums) {
+    *batch_.sums = *batch_.sums + sums_of(*row);
   }
   if (row->takes_all) {
     row->modules.clear();

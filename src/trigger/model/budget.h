@@ -22,6 +22,8 @@ class Budget {
 
   void spend(uint64_t units) { left_ -= static_cast<int64_t>(units); }
   void spend_on_trigger(uint64_t modules) { spend(per_trigger + modules); }
+  /// For rows that are handled together.
+  void spend_on_rows(uint64_t rows, uint64_t modules) { spend(per_trigger + rows + modules); }
   bool is_spent() const { return left_ <= 0; }
   int64_t left() const { return left_; }
 

@@ -22,6 +22,16 @@ struct Candidate : Batch::Traits {
   std::string problem;  ///< Unless it is valid.
 };
 
+/// It must be valid. A sequential selector may have its modules or not.
+inline Sums sums_of(const Candidate& row) {
+  const int64_t length = whole_frames(row.samples).size();
+  const int64_t modules = std::max<int64_t>(row.sequential, std::ssize(row.modules));
+  const Range<ModuleId> hull = row.modules.empty()
+                                   ? Range<ModuleId>{ModuleId{0}, ModuleId{INT32_MAX}}
+                                   : Range<ModuleId>{row.modules.front(), row.modules.back() + 1};
+  return {1, modules, length, length * modules, row.encoded.size(), row.window, hull, row.share > 0};
+}
+
 /// As in Batch::Traits.
 uint32_t share_of(const std::string& type, const Config& config);
 

@@ -11,6 +11,8 @@ namespace pluck {
 class LateWitnesses;
 class NoteWatch;
 class PageArchive;
+class Reception;
+class Scribe;
 class ShardSeats;
 
 /// With less room than this on the disks, every trigger is refused.
@@ -39,6 +41,9 @@ struct TriggerContext {
   const std::optional<uint32_t>& successor = no_successor;
   const Chronicle* chronicle = nullptr;
   uint64_t free_memory = 0;  ///< Of its host, when the node started.
+  // Without these two, the sequencer encodes its answers and its pages itself.
+  Reception* reception = nullptr;
+  Scribe* scribe = nullptr;
 
   void tell(Occurrence occurrence) const {
     if (chronicle != nullptr) {

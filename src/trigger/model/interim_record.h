@@ -14,24 +14,26 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "format/page.h"
-#include "trigger/model/record_packs.h"
+#include "trigger/model/pack_uses.h"
 
 namespace pluck {
 
 using SharedLinks = std::shared_ptr<const RangeSet<LinkId>>;
 
 /// Those of the modules that have some of the links.
-ModuleList modules_with(const RangeSet<LinkId>& links, const ModuleList& modules, const Geometry& detector);
+ModuleList modules_with(const RangeSet<LinkId>& links, std::span<const ModuleId> modules,
+                        const Geometry& detector);
 
-/// As a standby keeps it. Every sample of the trigger is in one of the lists, in `missing`, or of an awaited
+/// As a standby keeps it. Every sample of the trigger is in one of the packs, in `missing`, or of an awaited
 /// link.
 struct InterimRecord {
   SharedLinks awaited;
-  std::vector<ListedPacks> lists;
-  std::vector<Gap> missing;  ///< Of links that are not awaited.
+  std::vector<PackUse> packs;  ///< Without rows.
+  std::vector<Gap> missing;    ///< Of links that are not awaited.
 };
 
 using InterimRecords = absl::flat_hash_map<TriggerId, InterimRecord>;
@@ -41,11 +43,12 @@ class PagePacks {
  public:
   explicit PagePacks(const PageBody& body) : body_(body) {}
 
-  std::vector<ListedPacks> of(const Saved& entry);
+  /// The uses have no rows.
+  std::vector<PackUse> of(const Saved& entry);
 
  private:
   const PageBody& body_;
-  std::vector<boost::intrusive_ptr<HeldList>> lists_;
+  std::vector<PackList> lists_;
 };
 
 /// Those of a page. If they await the same links as `awaited` they share it, and otherwise they replace it.

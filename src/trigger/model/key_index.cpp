@@ -58,94 +58,141 @@ uint64_t fingerprint_of(const Decision& decision) {
   return std::visit(SelectorHash{window}, decision.selector);
 }
 
-KeyIndex::Slice* KeyIndex::find_slice(DetectorTime t) {
-  if (!recent_ || recent_->first != slice_of(t)) {
-    const auto found = slices_.find(slice_of(t));
-    recent_.emplace(slice_of(t), found == slices_.end() ? nullptr : &found->second);
+KeyIndex::Entry* KeyIndex::Slice::find(DecisionId::Hash hash) {
+  const auto place = places.find(trace_of(hash));
+  if (place == places.end()) {
+    return nullptr;
   }
-  return recent_->second;
+  if (place->second >= first_place && entries[place->second - first_place].first == hash) {
+    return &entries[place->second - first_place].second;
+  }
+  const auto twin = twins.find(hash);
+  return twin == twins.end() ? nullptr : &twin->second;
+}
+
+bool KeyIndex::Slice::add_first(DecisionId::Hash hash, Entry entry) {
+  if (!places.try_emplace(trace_of(hash), first_place + entries.size()).second) {
+    return false;
+  }
+  entries.emplace_back(hash, entry);
+  return true;
+}
+
+void KeyIndex::Slice::drop_entries() {
+  first_place += std::exchange(entries, {}).size();
+  decltype(twins)().swap(twins);
+}
+
+KeyIndex::Slice* KeyIndex::find_slice(DetectorTime t) {
+  Shortcut& shortcut = shortcut_to(slice_of(t));
+  if (shortcut.first != slice_of(t) || shortcut.second == nullptr) [[unlikely]] {
+    const auto found = slices_.find(slice_of(t));
+    if (found == slices_.end()) {
+      return nullptr;
+    }
+    shortcut = {found->first, &found->second};
+  }
+  return shortcut.second;
+}
+
+KeyIndex::Slice& KeyIndex::open_slice(DetectorTime t) {
+  if (Slice* known = find_slice(t)) [[likely]] {
+    return *known;
+  }
+  const auto before = slices_.find(slice_of(t) - 1);
+  const size_t expected = before == slices_.end() ? 0 : before->second.entries.size();
+  Slice& slice = slices_[slice_of(t)];
+  slice.places.reserve(expected);
+  slice.entries.reserve(expected + expected / 8);
+  now_ = now_.value_or(t);
+  slice.born = elapsed_ + (std::clamp(t, *now_, *now_ + max_lead) - *now_);
+  return slice;
 }
 
 const KeyIndex::Entry* KeyIndex::find(const DecisionId& id) {
-  const Slice* slice = find_slice(id.t);
-  if (slice == nullptr) {
-    return nullptr;
-  }
-  const auto found = slice->entries.find(id.hash);
-  return found == slice->entries.end() ? nullptr : &found->second;
+  Slice* slice = find_slice(id.t);
+  return slice == nullptr ? nullptr : slice->find(id.hash);
 }
 
-bool KeyIndex::rules_out(DetectorTime t, uint32_t trace) {
-  const Slice* slice = find_slice(t);
-  return (doubted_.empty() || t >= doubted_.ranges.back().end || !doubted_.contains(t)) &&
-         (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace));
+bool KeyIndex::rules_out(const DecisionId& id) {
+  const Slice* slice = find_slice(id.t);
+  if (slice != nullptr) {
+    const auto place = slice->places.find(trace_of(id.hash));
+    if (place != slice->places.end() && place->second < slice->first_place) {
+      return false;
+    }
+  }
+  return !is_doubted(id.t);
 }
 
 /// A flood calls this nine times for each decision that is accepted.
 [[gnu::flatten]] bool KeyIndex::is_surely_new(DetectorTime t, uint32_t trace) {
   const Slice* slice = find_slice(t);
-  return (slice == nullptr || !slice->entries.contains(trace)) && rules_out(t, trace);
+  return (slice == nullptr || !slice->places.contains(trace)) && !is_doubted(t);
 }
 
 void KeyIndex::prefetch(const DecisionId& id) {
-  if (recent_ && recent_->first == slice_of(id.t) && recent_->second != nullptr) {
-    recent_->second->entries.prefetch(id.hash);
+  if (const auto [number, slice] = shortcut_to(slice_of(id.t));
+      number == slice_of(id.t) && slice != nullptr) {
+    slice->places.prefetch(trace_of(id.hash));
   }
 }
 
 void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint) {
-  if (find_slice(id.t) == nullptr) {
-    const auto before = slices_.find(slice_of(id.t) - 1);
-    const size_t expected = before == slices_.end() ? 0 : before->second.entries.size();
-    Slice& slice = slices_[slice_of(id.t)];
-    slice.entries.reserve(expected);
-    now_ = now_.value_or(id.t);
-    slice.born = elapsed_ + (std::clamp(id.t, *now_, *now_ + max_lead) - *now_);
-    recent_.reset();
+  Slice& slice = open_slice(id.t);
+  if (const Entry entry{trigger, fingerprint >> 1}; !slice.add_first(id.hash, entry)) {
+    PLUCK_CHECK(slice.find(id.hash) == nullptr);
+    slice.twins.emplace(id.hash, entry);
   }
-  Slice& slice = *find_slice(id.t);
-  const bool is_new = slice.entries.emplace(id.hash, Entry{trigger, fingerprint >> 1}).second;
-  PLUCK_CHECK(is_new);
   ++slice.unsaved;
-  ++added_;
+}
+
+[[gnu::flatten]] bool KeyIndex::add_if_surely_new(const DecisionId& id, TriggerId trigger,
+                                                  uint64_t fingerprint) {
+  if (is_doubted(id.t)) {
+    return false;
+  }
+  Slice& slice = open_slice(id.t);
+  const bool is_new = slice.add_first(id.hash, {trigger, fingerprint >> 1});
+  slice.unsaved += is_new ? 1 : 0;
+  return is_new;
 }
 
 void KeyIndex::mark_saved(const DecisionId& id, bool complete) {
   Slice& slice = *find_slice(id.t);
   --slice.unsaved;
   if (!complete) {
-    slice.entries.at(id.hash).incomplete = 1;
+    Entry* entry = slice.find(id.hash);
+    PLUCK_CHECK(entry != nullptr);
+    entry->incomplete = 1;
   }
 }
 
 void KeyIndex::give_up(const DecisionId& id) {
   Slice& slice = *find_slice(id.t);
   --slice.unsaved;
-  slice.entries.erase(id.hash);
-  slice.traces.insert(trace_of(id.hash));
+  const uint32_t place = std::exchange(slice.places.at(trace_of(id.hash)), Slice::no_place);
+  if (place >= slice.first_place) {
+    slice.twins.insert(slice.entries[place - slice.first_place]);
+  }
+  slice.twins.erase(id.hash);
 }
 
 void KeyIndex::forget(DetectorTime now, Duration retention) {
   const DetectorTime before = std::exchange(now_, now).value_or(now);
   elapsed_ += std::clamp(now, before, before + 2 * retention) - before;
-  recent_.reset();
   auto next = slices_.lower_bound(sweep_from_);
-  // It keeps up at any rate, and costs less than the adding did.
-  for (Budget budget(Budget::for_a_loop + std::exchange(added_, 0));
-       next != slices_.end() && !budget.is_spent();) {
+  for (Budget budget; next != slices_.end() && !budget.is_spent();) {
     const auto place = next++;
     Slice& slice = place->second;
     budget.spend(4);
     const Duration age = elapsed_ - slice.born;
     if (slice.unsaved == 0 && age > retention) {
       doubted_.add(times_of(place->first));
+      shortcut_to(place->first) = {};
       slices_.erase(place);
-    } else if (slice.unsaved == 0 && age > retention / 4 && !slice.entries.empty()) {
-      budget.spend(slice.entries.size());
-      slice.traces.reserve(slice.traces.size() + slice.entries.size());
-      for (const auto& [hash, entry] : std::exchange(slice.entries, {})) {
-        slice.traces.insert(trace_of(hash));
-      }
+    } else if (slice.unsaved == 0 && age > retention / 4) {
+      slice.drop_entries();
     }
   }
   sweep_from_ = next == slices_.end() ? INT64_MIN : next->first;

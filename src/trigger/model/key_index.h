@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/config.h"
 #include "core/result.h"
@@ -26,12 +26,16 @@ inline Duration key_retention(const Config& config) {
 /// It has an entry for every unsaved decision, and for the latest saved ones. Of other recent ones it keeps
 /// 32 bits, which is enough to tell that nearly every new decision is new. The rest are looked up in the
 /// committed log. All is kept in slices of time: the slice in use stays in the processor's cache, and
-/// forgetting drops a slice whole.
+/// forgetting drops a slice's entries, and later all of it, at a cost that does not depend on its size.
 ///
 /// A slice ages from when it came into use, and only the times of dropped slices are in doubt. So a clock
 /// that is wrong or jumps neither fills the memory nor sends every new decision to the log.
 class KeyIndex {
  public:
+  KeyIndex() = default;
+  KeyIndex(KeyIndex&&) noexcept = default;
+  KeyIndex& operator=(KeyIndex&&) noexcept = default;
+
   struct Entry {
     TriggerId trigger;
     uint64_t fingerprint : 63 = 0;
@@ -42,13 +46,15 @@ class KeyIndex {
 
   const Entry* find(const DecisionId& id);
   /// Whether a decision that has no entry is surely new.
-  bool rules_out(const DecisionId& id) { return rules_out(id.t, trace_of(id.hash)); }
+  bool rules_out(const DecisionId& id);
   /// Whether every decision with this time and trace is surely new.
   bool is_surely_new(DetectorTime t, uint32_t trace);
   void prefetch(const DecisionId& id);
 
   /// The decision must not be there yet. It stays until mark_saved().
   void add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint);
+  /// The same, if is_surely_new(). Returns whether it is.
+  bool add_if_surely_new(const DecisionId& id, TriggerId trigger, uint64_t fingerprint);
   void mark_saved(const DecisionId& id, bool complete);
   /// Instead of mark_saved(). The decision is then looked up in the log.
   void give_up(const DecisionId& id);
@@ -59,36 +65,43 @@ class KeyIndex {
   void forget(DetectorTime now, Duration retention);
 
  private:
-  /// With these two, entries can be found by their traces too.
-  struct HashOfTrace {
-    using is_transparent = void;
-    size_t operator()(uint32_t trace) const { return absl::Hash<uint32_t>{}(trace); }
-    size_t operator()(DecisionId::Hash hash) const { return (*this)(trace_of(hash)); }
-  };
-  struct SameHashOrTrace {
-    using is_transparent = void;
-    bool operator()(DecisionId::Hash one, DecisionId::Hash other) const { return one == other; }
-    bool operator()(DecisionId::Hash hash, uint32_t trace) const { return trace_of(hash) == trace; }
-  };
+  static constexpr size_t most_shortcuts = 1024;
 
   struct Slice {
-    absl::flat_hash_map<DecisionId::Hash, Entry, HashOfTrace, SameHashOrTrace> entries;
-    Duration born{};  ///< By `elapsed_`.
+    /// Marks a trace of which some decision has lost its entry.
+    static constexpr uint32_t no_place = 0;
+
+    /// The trace of every decision. Unless it is below `first_place`, its place leads to the entry of the
+    /// first decision with that trace.
+    absl::flat_hash_map<uint32_t, uint32_t> places;
+    uint32_t first_place = no_place + 1;
+    std::vector<std::pair<DecisionId::Hash, Entry>> entries;
+    absl::flat_hash_map<DecisionId::Hash, Entry> twins;  ///< The entries of all others.
+    Duration born{};                                     ///< By `elapsed_`.
     size_t unsaved = 0;
-    absl::flat_hash_set<uint32_t> traces;
+
+    Entry* find(DecisionId::Hash hash);
+    /// False, and nothing is added, if it has the trace already.
+    bool add_first(DecisionId::Hash hash, Entry entry);
+    void drop_entries();
   };
 
+  using Shortcut = std::pair<int64_t, Slice*>;
+
+  Shortcut& shortcut_to(int64_t number) { return shortcuts_[static_cast<uint64_t>(number) % most_shortcuts]; }
+  Slice& open_slice(DetectorTime t);
+  bool is_doubted(DetectorTime t) const {
+    return !doubted_.empty() && t < doubted_.ranges.back().end && doubted_.contains(t);
+  }
   Slice* find_slice(DetectorTime t);
-  bool rules_out(DetectorTime t, uint32_t trace);
 
   std::optional<DetectorTime> now_;
   Duration elapsed_{};  ///< The sum of the steps forward of `now_`, of which no leap counts in full.
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   int64_t sweep_from_ = INT64_MIN;  ///< The slice at which forget() ran out of its budget.
-  int64_t added_ = 0;               ///< Since the last forget().
-  /// The last search among the slices, and what it found.
-  std::optional<std::pair<int64_t, Slice*>> recent_;
+  /// Late decisions come for all slices of the buffer in turn.
+  std::vector<Shortcut> shortcuts_ = std::vector<Shortcut>(most_shortcuts);
 };
 
 }  // namespace pluck

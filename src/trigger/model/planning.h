@@ -7,15 +7,24 @@
 
 #include "format/builder_messages.h"
 #include "trigger/model/budget.h"
-#include "trigger/model/cohort.h"
 #include "trigger/model/interim_record.h"
-#include "trigger/model/record_packs.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
 class LeftPackIndex;
 
 using HeldTime = std::chrono::duration<uint16_t, std::deci>;
+
+using FetchNumber = Ordinal<struct FetchTag, uint64_t>;
+
+/// Rows whose samples can be fetched now. A shard gives one final piece for each that it is sent.
+struct FetchOrder {
+  Rows rows;
+  FetchNumber number;  ///< The same in all shards.
+  SharedLinks only;    ///< As in FetchTerms.
+  Instant given_at;
+};
 
 /// What all rows of a FetchBatch have in common.
 struct FetchTerms {
@@ -35,7 +44,9 @@ struct FetchBatch {
     SampleRange samples;
     uint16_t all_modules = 0;  ///< The wanted ones of all shards.
     bool has_share = false;
+    uint8_t place = 0;         ///< In the rows of its FetchOrder.
     uint32_t modules_end = 0;  ///< In `modules`.
+    FetchNumber fetch;
   };
 
   /// Ascending.
@@ -72,6 +83,7 @@ struct Order {
   RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
   SampleIndex end;           ///< That of its task.
   std::vector<uint32_t> failed_at;  ///< The latest builders that have left some of it undone.
+  Duration lag{};                   ///< Of a retry: from `created` until its links could answer.
 };
 
 /// The links that a task still lacks.
@@ -110,6 +122,7 @@ struct FinishedJob {
   Instant reported;
   RangeSet<uint32_t> relieved;  ///< As in Job.
   std::vector<Part> parts;
+  Duration lag{};  ///< As in Order.
 };
 
 /// The unfinished jobs of one class of one group.
@@ -122,28 +135,30 @@ struct JobBacklog {
   Duration delay(Instant now) const { return now - std::min(since, now); }
 };
 
-/// What rows come to, in few bytes, since it goes to another core. Every sample of a piece is in one of its
-/// packs, unless it has a Lack.
+/// What rows come to. Every sample of a row's piece is in one of its uses, or among its gaps.
 struct PieceBatch {
+  /// The pieces of some rows of one FetchOrder.
   struct Piece {
-    TriggerId id;
-    uint32_t prefixes = 0;  ///< It has the next so many.
-    bool has_lack = false;  ///< The next one.
-  };
-  struct Lack {
-    std::vector<Gap> missing;
-    SharedLinks awaited;  ///< Nothing is said of these links. It is null in a final piece.
+    FetchNumber fetch;
+    RowSet rows;
+    SharedLinks awaited;  ///< Nothing is said of these links. It is null in final pieces.
+    // It has the next so many of each.
+    uint32_t uses = 0;
+    uint32_t gaps = 0;
   };
 
+  /// How many rows have one.
   size_t final_pieces() const {
-    return pieces.size() -
-           std::ranges::count_if(lacks, [](const Lack& lack) { return lack.awaited != nullptr; });
+    size_t rows = 0;
+    for (const Piece& piece : pieces) {
+      rows += piece.awaited == nullptr ? piece.rows.size() : 0;
+    }
+    return rows;
   }
 
   std::vector<Piece> pieces;
-  std::vector<ListPrefix> prefixes;  ///< Of `lists`.
-  std::vector<PackList> lists;
-  std::vector<Lack> lacks;
+  std::vector<PackUse> uses;
+  std::vector<RowGaps> gaps;
 };
 
 /// The first five are as in PlanningInput.

@@ -2,8 +2,7 @@
 // it ahead lets many such reads overlap.
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <cstddef>
 
 namespace pluck {
 
@@ -15,14 +14,6 @@ void prefetch(const T* first, size_t count = 1) {
   constexpr size_t cache_line = 64;
   for (size_t offset = 0; offset < count * sizeof(T); offset += cache_line) {
     __builtin_prefetch(reinterpret_cast<const char*>(first) + offset);
-  }
-}
-
-template <class T, class Visit>
-void for_each_prefetched(const std::vector<T*>& objects, Visit visit) {
-  for (size_t i = 0; i < objects.size(); ++i) {
-    prefetch(objects[std::min(i + prefetch_distance, objects.size() - 1)]);
-    visit(*objects[i]);
   }
 }
 

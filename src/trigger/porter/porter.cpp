@@ -54,6 +54,7 @@ void Porter::run(Errands errands) {
       world_.close(peer);
     }
   }
+  answers_.send(std::move(errands.news));
   if (!can_deliver()) {
     free_since_ = world_.now();
   }
@@ -73,18 +74,32 @@ void Porter::resume_reading() {
   }
 }
 
-void Porter::drop(Peer peer) {
-  if (auto dropped = queues_.extract(peer); dropped && !dropped.mapped().waiting.empty()) {
-    for (const Waiting& waiting : dropped.mapped().waiting) {
-      leave(dropped.mapped(), waiting);
+Porter::Queue Porter::let_go(Peer peer) {
+  auto removed = queues_.extract(peer);
+  if (!removed || removed.mapped().waiting.empty()) {
+    return {};
+  }
+  Queue& queue = removed.mapped();
+  for (const Waiting& waiting : queue.waiting) {
+    leave(queue, waiting);
+  }
+  std::erase(line_, peer);
+  return std::move(queue);
+}
+
+void Porter::on_open(Peer peer) {
+  if (auto moved = expected_.extract(peer); moved && !moved.mapped().waiting.empty()) {
+    Queue& queue = queues_[peer] = std::move(moved.mapped());
+    for (const Waiting& waiting : queue.waiting) {
+      enter(queue, waiting);
     }
-    std::erase(line_, peer);
+    line_.push_back(peer);
   }
 }
 
 /// The client repeats whatever has had no final answer, so what still waits here is of no use.
 void Porter::on_close(Peer peer) {
-  drop(peer);
+  let_go(peer);
   closed_.push_back(peer);
 }
 
@@ -147,7 +162,7 @@ void Porter::deliver(Instant now) {
       load.portions.push_back({.waited = wait_of(queue, now)});
     }
     if (!take_decisions(peer, queue, maker)) {
-      drop(peer);
+      let_go(peer);
       world_.close(peer);
       continue;
     }

@@ -9,11 +9,12 @@
 #include "net/world.h"
 #include "trigger/model/batch_maker.h"
 #include "trigger/model/portion.h"
+#include "trigger/porter/answer_writer.h"
 
 namespace pluck {
 
 /// Reads and writes some clients' connections on a thread of its own, and makes one Batch at a time from the
-/// decisions of them all.
+/// decisions of them all. It also encodes their answers.
 ///
 /// A batch goes at once if the last one went a millisecond ago or left something behind. So a lone decision
 /// never waits, and the sequencer's costs follow the decisions and not the clients' messages. The sessions
@@ -33,9 +34,23 @@ class Porter final : public Machine {
   /// What one step of the sequencing thread has for it.
   struct Errands {
     std::vector<Letter> outgoing;
+    News news;                                    ///< It goes after the letters.
     std::optional<std::set<Peer>> paused;         ///< All of them, if that has changed.
     size_t room_taken = 0;                        ///< Of the loads that have arrived.
     std::shared_ptr<const RunSettings> settings;  ///< Null while the node does not lead.
+  };
+
+  struct Waiting {
+    std::variant<Submissions, Message> what;
+    Instant arrived;
+
+    size_t room() const;
+    size_t decisions() const;
+  };
+  /// What a session has sent that is in no Load yet.
+  struct Queue {
+    std::deque<Waiting> waiting;
+    size_t room = 0;
   };
 
   /// `deliver` is called on the porter's thread.
@@ -44,23 +59,17 @@ class Porter final : public Machine {
 
   void run(Errands errands);
 
+  /// For a session that moves to another Porter.
+  Queue let_go(Peer peer);
+  /// Its connection follows.
+  void expect(Peer peer, Queue queue) { expected_[peer] = std::move(queue); }
+
+  void on_open(Peer peer) override;
   void on_close(Peer peer) override;
   bool on_message(Peer peer, const Message& message) override;
   Instant step() override;
 
  private:
-  struct Waiting {
-    std::variant<Submissions, Message> what;
-    Instant arrived;
-
-    size_t room() const;
-    size_t decisions() const;
-  };
-  struct Queue {
-    std::deque<Waiting> waiting;
-    size_t room = 0;
-  };
-
   bool can_deliver() const;
   void enter(Queue& queue, const Waiting& waiting);
   void leave(Queue& queue, const Waiting& waiting);
@@ -68,15 +77,16 @@ class Porter final : public Machine {
   /// False if one of them is malformed.
   bool take_decisions(Peer peer, Queue& queue, BatchMaker& maker);
   void take_letters(Peer peer, Queue& queue, Load& load);
-  void drop(Peer peer);
   void deliver(Instant now);
   void resume_reading();
 
   World& world_;
   const Config& config_;
   std::function<void(Load)> deliver_;
+  AnswerWriter answers_{world_};
   std::shared_ptr<const RunSettings> settings_;
   absl::node_hash_map<Peer, Queue> queues_;
+  absl::flat_hash_map<Peer, Queue> expected_;
   std::deque<Peer> line_;  ///< Those whose queues are not empty.
   std::vector<Peer> closed_;
   size_t room_ = 0;  ///< This and the next are of all queues.

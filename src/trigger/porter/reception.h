@@ -1,8 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 
+#include "trigger/model/watched_thread.h"
 #include "trigger/porter/porter.h"
 
 namespace pluck {
@@ -12,8 +12,12 @@ namespace pluck {
 ///
 /// A client's messages keep their order both ways, so to the node a Porter is only a part of the network.
 ///
-/// A connection stays with its Porter. A new one goes to the Porter with the least load, and a further Porter
-/// starts only if that is busy, since fewer make larger batches.
+/// A new connection goes to the Porter with the least load, and a further Porter starts only if that is busy,
+/// since fewer make larger batches. When one Porter is busy and another is not, a connection moves.
+///
+/// It moves by way of this thread, together with its Porter's Queue, and each of those belongs to one thread
+/// at a time. The Branches' queues keep their order: the old Porter has sent all earlier errands before it
+/// lets go, and its Loads have come before the new one gets anything. Errands wait here meanwhile.
 class Reception final : public World {
  public:
   /// As Machine::on_message, for the Submits that a Porter has read.
@@ -24,10 +28,12 @@ class Reception final : public World {
 
   /// Gives the connection to a Porter when the step ends, if a thread is to be had.
   void hand_over(Peer client) { newcomers_.insert(client); }
+  /// What the client's Porter gets when the step ends, or null if it has none.
+  News* news_for(Peer client);
   /// Call it last in each step. `settings` are as in Porter::Errands.
   void end_step(const std::shared_ptr<const RunSettings>& settings);
   /// Whether a Porter has long left its errands undone while this thread ran. Its clients get no answers.
-  bool is_any_hung() const { return std::ranges::any_of(doors_, &Door::is_hung); }
+  bool is_any_hung() const { return std::ranges::any_of(doors_, &WatchedThread::is_hung, &Door::thread); }
 
   bool is_open(Peer peer) const override { return guests_.contains(peer) || world_.is_open(peer); }
   void close(Peer peer) override;
@@ -53,35 +59,42 @@ class Reception final : public World {
  private:
   /// A Porter with its thread, and what this thread keeps for it.
   struct Door {
-    Door(Reception& reception, std::unique_ptr<Branch> thread);
+    Door(Reception& reception, std::unique_ptr<Branch> branch);
     Door(const Door&) = delete;
     Door& operator=(const Door&) = delete;
-    ~Door() { branch->stop(); }
+    ~Door() { thread->stop(); }
 
-    void watch(Duration elapsed);
-    bool is_hung() const;
     /// In decisions a second, with all else that it does counted as such.
     double load() const;
+    /// The same, with what its clients may yet ask.
+    double expected_load() const;
 
-    std::unique_ptr<Branch> branch;
+    WatchedThread thread;
     Porter porter;
     size_t clients = 0;
     double work = 0;       ///< In decisions. This and the next fade.
     double newcomers = 0;  ///< Clients that have yet to show how much they send.
     Porter::Errands errands;
     std::set<Peer> paused;
-    uint64_t posted = 0;  ///< This and the next two count errands.
-    std::atomic<uint64_t> done = 0;
-    uint64_t seen_done = 0;
-    Duration stood_still{};
   };
   struct Guest {
     Door* door;
     FormatVersion version;
+    double work = 0;  ///< Its part of its Door's.
+  };
+  struct Move {
+    Peer client;
+    Door* to;
+    Porter::Errands errands;
   };
 
   void fade_loads();
-  Door* choose_door();
+  /// The one with the least load by this measure, or a new one if that is busy.
+  Door* choose_door(double (Door::*load)() const);
+  void balance();
+  void begin_move(Peer client, Door& from, Door& to);
+  void finish_move(Door& from, bool was_open, Porter::Queue queue);
+  Porter::Errands& errands_for(Peer client, const Guest& guest);
   void take(Door& door, Porter::Load load);
 
   World& world_;
@@ -93,6 +106,8 @@ class Reception final : public World {
   Instant next_attempt_;                     ///< To get a thread.
   Instant last_step_;
   Instant faded_at_;
+  bool is_balance_due_ = false;
+  std::optional<Move> move_;
   std::deque<Door> doors_;
 };
 

@@ -340,7 +340,7 @@ void ModuleWatch::note_retold(const ReadoutState& readout, const LinkProgress& l
   }
 }
 
-std::vector<Gap> ModuleWatch::gaps_for_repeats(const ModuleList& modules, SampleRange samples,
+std::vector<Gap> ModuleWatch::gaps_for_repeats(std::span<const ModuleId> modules, SampleRange samples,
                                                const RangeSet<LinkId>& left_out) const {
   if (!repeated_.overlaps(samples)) {
     return {};
@@ -376,7 +376,7 @@ bool ModuleWatch::is_reachable(ModuleId id) const {
   });
 }
 
-TimeRange ModuleWatch::clocks_of(const ModuleList& modules, DetectorTime now) const {
+TimeRange ModuleWatch::clocks_of(std::span<const ModuleId> modules, DetectorTime now) const {
   TimeRange clocks{now, now};
   for (size_t i = 0; clocks_differ_ && i < modules.size(); ++i) {
     clocks.begin = std::min(clocks.begin, now + modules_[modules[i].value].least_lead);
@@ -385,7 +385,8 @@ TimeRange ModuleWatch::clocks_of(const ModuleList& modules, DetectorTime now) co
   return clocks;
 }
 
-DetectorTime ModuleWatch::slowest_at(DetectorTime time, const ModuleList& modules, DetectorTime now) const {
+DetectorTime ModuleWatch::slowest_at(DetectorTime time, std::span<const ModuleId> modules,
+                                     DetectorTime now) const {
   const auto rank = [time](DetectorTime clock) {
     return std::pair(clock < time, std::chrono::abs(clock - time));
   };
@@ -397,7 +398,7 @@ DetectorTime ModuleWatch::slowest_at(DetectorTime time, const ModuleList& module
   return best;
 }
 
-Duration ModuleWatch::time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,
+Duration ModuleWatch::time_until(DetectorTime time, std::span<const ModuleId> modules, DetectorTime now,
                                  Duration expected) const {
   const Duration limit = expected + longest_lag_;
   const Duration common = time - now;

@@ -60,12 +60,12 @@ class ModuleWatch {
   void review(Instant now, const RangeSet<LinkId>& excluded);
 
   /// From the slowest to the fastest of detector time, which is `now`, and these modules' own clocks.
-  TimeRange clocks_of(const ModuleList& modules, DetectorTime now) const;
+  TimeRange clocks_of(std::span<const ModuleId> modules, DetectorTime now) const;
   /// The slowest of those clocks that has reached `time`, or else the fastest.
-  DetectorTime slowest_at(DetectorTime time, const ModuleList& modules, DetectorTime now) const;
+  DetectorTime slowest_at(DetectorTime time, std::span<const ModuleId> modules, DetectorTime now) const;
   /// How long it is until these modules have reached `time`. Clocks that are too wrong to deliver it are left
   /// out, so this is never more than Config::longest_lag beyond the `expected` wait.
-  Duration time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,
+  Duration time_until(DetectorTime time, std::span<const ModuleId> modules, DetectorTime now,
                       Duration expected = {}) const;
   /// Changes when some module's clock has jumped, and earlier answers of time_until() are out of date.
   uint64_t clock_changes() const { return clock_changes_; }
@@ -89,8 +89,10 @@ class ModuleWatch {
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   /// For a window with timestamps that a link has used twice, a gap of one sample. An earlier record may have
   /// other samples for them, and two complete records of one window must not differ.
-  std::vector<Gap> gaps_for_repeats(const ModuleList& modules, SampleRange samples,
+  std::vector<Gap> gaps_for_repeats(std::span<const ModuleId> modules, SampleRange samples,
                                     const RangeSet<LinkId>& left_out = {}) const;
+  /// Until then that finds none.
+  bool knows_of_repeats() const { return !repeated_.empty(); }
   bool is_reachable(ModuleId id) const;
   /// The links that lose samples to a wrong clock, or have a shorter buffer for it, by module.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }

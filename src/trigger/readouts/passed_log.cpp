@@ -23,6 +23,10 @@ void PassedLog::add_window(TimeRange window) {
   RecordedTimes::add_window(asked_, window);
 }
 
+void PassedLog::add_windows(const Rows& rows) {
+  RecordedTimes::add_windows(asked_, rows, rows.set());
+}
+
 /// Rings go on after their node's answer. Shut ones have given nothing, so their forerunners' time stands.
 PassedTimes PassedLog::update(std::span<const ReadoutState> readouts, Instant now) {
   PassedTimes times{asked_};

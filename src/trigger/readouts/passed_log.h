@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/page.h"
+#include "trigger/model/rows.h"
 #include "trigger/readouts/module_watch.h"
 
 namespace pluck {
@@ -16,6 +17,7 @@ class PassedLog {
   PassedLog(const PassedTimes& inherited, size_t readouts);
 
   void add_window(TimeRange window);
+  void add_windows(const Rows& rows);
   /// For the log's state.
   PassedTimes update(std::span<const ReadoutState> readouts, Instant now);
 

@@ -28,15 +28,30 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
   }
 }
 
-void RecordedTimes::add(const Trigger& trigger) {
-  PLUCK_CHECK(trigger.modules.empty() || trigger.modules.back().value < ends_.size());
-  add_window(all_.times, trigger.window);
-  for (const ModuleId module : trigger.modules) {
-    ends_[module.value] = std::max(ends_[module.value], trigger.window.end);
+void RecordedTimes::note_end(DetectorTime end, std::span<const ModuleId> modules) {
+  PLUCK_CHECK(modules.empty() || modules.back().value < ends_.size());
+  for (const ModuleId module : modules) {
+    ends_[module.value] = std::max(ends_[module.value], end);
   }
 }
 
-void RecordedTimes::add_passed(const Trigger& trigger, std::span<const ReadoutState> readouts) {
+void RecordedTimes::add(TimeRange window, std::span<const ModuleId> modules) {
+  add_window(all_.times, window);
+  note_end(window.end, modules);
+}
+
+void RecordedTimes::add(const Rows& rows, RowSet complete) {
+  RowSet with_samples;
+  for (const uint32_t place : complete) {
+    if (const TriggerRow& row = rows[place]; !row.samples.empty()) {
+      with_samples.add(place);
+      note_end(row.window.end, row.modules);
+    }
+  }
+  add_windows(all_.times, rows, with_samples);
+}
+
+void RecordedTimes::add_passed(const TriggerRow& trigger, std::span<const ReadoutState> readouts) {
   for (const ModuleId module : trigger.modules) {
     TimeRange passed = trigger.window;
     for (const uint32_t node : sets_.nodes[sets_.of_module.at(module.value)]) {
@@ -50,7 +65,7 @@ void RecordedTimes::add_passed(const Trigger& trigger, std::span<const ReadoutSt
   }
 }
 
-void RecordedTimes::add_interim(const Trigger& trigger, const RangeSet<LinkId>& awaited) {
+void RecordedTimes::add_interim(const TriggerRow& trigger, const RangeSet<LinkId>& awaited) {
   add_window(all_.times, trigger.window);
   for (const ModuleId module : trigger.modules) {
     const LinkRange links = config_.detector.links_of(module);
@@ -66,6 +81,23 @@ void RecordedTimes::add_interim(const Trigger& trigger, const RangeSet<LinkId>& 
 void RecordedTimes::add_window(RangeSet<DetectorTime>& times, TimeRange window) {
   times.add({window.begin - run_up, window.end});
   times.coarsen(max_recorded_ranges);
+}
+
+/// With their run-ups nearly all of them overlap, and those are added as one.
+void RecordedTimes::add_windows(RangeSet<DetectorTime>& times, const Rows& rows, RowSet set) {
+  if (set.empty()) {
+    return;
+  }
+  TimeRange joined = rows[set.front()].window;
+  for (const uint32_t place : set) {
+    const TimeRange window = rows[place].window;
+    if (window.begin - run_up <= joined.end && joined.begin - run_up <= window.end) {
+      joined = {std::min(joined.begin, window.begin), std::max(joined.end, window.end)};
+    } else {
+      add_window(times, window);
+    }
+  }
+  add_window(times, joined);
 }
 
 std::vector<DetectorTime> RecordedTimes::ends_by_node() const {

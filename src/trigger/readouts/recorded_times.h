@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "trigger/model/node_sets.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
 #include "trigger/readouts/module_watch.h"
 
 namespace pluck {
@@ -24,13 +24,17 @@ class RecordedTimes {
 
   /// Leaves few ranges, which may have more than the windows.
   static void add_window(RangeSet<DetectorTime>& times, TimeRange window);
+  /// The same for the windows of some of the rows.
+  static void add_windows(RangeSet<DetectorTime>& times, const Rows& rows, RowSet set);
 
-  /// The trigger's record is complete.
-  void add(const Trigger& trigger);
-  /// Its record may yet be complete, with whatever its nodes' clocks have passed so far.
-  void add_passed(const Trigger& trigger, std::span<const ReadoutState> readouts);
+  /// A record of this window is complete.
+  void add(TimeRange window, std::span<const ModuleId> modules);
+  /// So are those of some of the rows. One without samples counts for nothing.
+  void add(const Rows& rows, RowSet complete);
+  /// The trigger's record may yet be complete, with whatever its nodes' clocks have passed so far.
+  void add_passed(const TriggerRow& trigger, std::span<const ReadoutState> readouts);
   /// The same with all samples of the links that are not awaited. It does not go into the lags.
-  void add_interim(const Trigger& trigger, const RangeSet<LinkId>& awaited);
+  void add_interim(const TriggerRow& trigger, const RangeSet<LinkId>& awaited);
 
   const Recorded& all() const { return all_; }
   /// By readout node: no such record has a later sample of it.
@@ -39,6 +43,8 @@ class RecordedTimes {
   std::vector<RecordedLag> lags(std::span<const ReadoutState> readouts) const;
 
  private:
+  void note_end(DetectorTime end, std::span<const ModuleId> modules);
+
   const Config& config_;
   NodeSets sets_;
   DetectorTime inherited_end_;

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "format/own_refusals_message.h"
+#include "log/damaged_volumes.h"
 #include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/model/lead_timers.h"
-#include "trigger/model/prefetch.h"
 
 namespace pluck {
 namespace {
@@ -19,19 +19,21 @@ constexpr Duration longest_hold_up = takeover_delay;
 /// A leader that etcd has not confirmed for longer than an election takes no longer says that it leads.
 constexpr Duration longest_election = 2s;
 constexpr Duration longest_unlogged_ripening = 150ms;
+/// Decisions and commands wait for committed records, so a step must release more triggers than it lets
+/// ripen.
+constexpr uint64_t releases_per_ripening = 3;
 
 }  // namespace
 
 Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
     : context_(context),
       keys_(std::move(mandate.ledger.keys)),
-      unsaved_(std::move(mandate.ledger.unsaved)),
       readouts_(context, mandate.office.silent_readouts),
       run_clock_(
           context.world, mandate.run_clock, [this] { return readouts_.detector_now(); },
           readouts_.modules().readouts()),
       log_(context, run_clock_, mandate.office, mandate.ledger.header, log_hooks()),
-      sessions_(context.world, log_),
+      sessions_(context, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
       dead_time_(log_, run_clock_, context.config),
       runs_(context, log_, mandate.ledger, run_clock_, configuration_, dead_time_),
@@ -45,27 +47,29 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
               .on_command = std::bind_front(&Leader::on_command, this),
               .on_malformed = std::bind_front(&Sessions::close, &sessions_)}),
       stages_(context.config, mandate.office.epoch),
-      shards_(context, {log_, unsaved_, readouts_, left_packs_, stages_},
-              {.on_piece = std::bind_front(&RecordStage::on_piece, &records_),
-               .on_secured = std::bind_front(&Leader::announce_if_due, this),
+      shards_(context, {log_, readouts_, left_packs_, stages_},
+              {.on_pieces = std::bind_front(&RecordStage::on_pieces, &records_),
+               .on_secured = std::bind_front(&Leader::on_secured, this),
                .on_stored = [this](uint64_t bytes) { volumes_.count_stored(bytes); }}),
       waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
       admission_(context, log_, shards_, needs_, departures_, readouts_.modules()),
-      judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
-             budget_,
-             {.on_accept = std::bind_front(&Leader::accept, this),
+      judge_(context, keys_, numbering_, log_, sessions_, throttle_, reprieve_, runs_, admission_,
+             readouts_.modules(), budget_,
+             {.on_dump = std::bind_front(&Leader::accept_dump, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this),
               .can_plan =
-                  [this](const Candidate& candidate) {
-                    return waiting_room_.has_room_for(candidate.window.end, candidate.modules,
-                                                      {now_, detector_now_});
+                  [this](DetectorTime end, std::span<const ModuleId> modules) {
+                    return waiting_room_.has_room_for(end, modules, {now_, detector_now_});
                   },
               .check_dump = std::bind_front(&DumpStage::check, &dumps_)}),
-      inheritance_(
-          unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
-          {.track = std::bind_front(&Leader::track, this),
-           .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
-           .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
+      inheritance_(std::move(mandate.ledger.unsaved), mandate.ledger.settings.detector,
+                   runs_.detector_has_changed(), budget_,
+                   {.ripe_at = std::bind_front(&Leader::ripe_at, this),
+                    .cohort_of = std::bind_front(&Leader::cohort_of, this),
+                    .track = [this](const Rows& rows,
+                                    PageNumber page) { records_.inherit_interim(track(rows, page)); },
+                    .resume = [this](const Rows& rows) { waiting_room_.enter(rows, {now_, detector_now_}); },
+                    .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
       records_(context, {shards_, needs_, readouts_, promises_}, log_, runs_, unsaved_, budget_,
                std::move(mandate.ledger.interim)),
       inherited_records_(std::move(mandate.ledger.ungated), records_, sessions_),
@@ -78,11 +82,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
 
 LogWriter::Hooks Leader::log_hooks() {
   return {.detector_now = [this] { return readouts_.detector_now(); },
-          .oldest_unsaved_page =
-              [this] {
-                const Trigger* oldest = unsaved_.first();
-                return oldest == nullptr ? std::nullopt : std::optional(oldest->page);
-              },
+          .oldest_unsaved_page = std::bind_front(&Leader::oldest_unsaved_page, this),
           .ungated_pages =
               [this] {
                 RangeSet<PageNumber> pages = records_.ungated_pages();
@@ -99,20 +99,16 @@ LogWriter::Hooks Leader::log_hooks() {
                 state.recorded_lags = records_.recorded().lags(readouts_.modules().readouts());
                 state.passed = passed_.update(readouts_.modules().readouts(), context_.world.now());
                 unlogged_ripening_ = never;
-                if (unsaved_.first() == nullptr) {
+                if (!oldest_unsaved_page()) {
                   state.abandoned = {};
                 }
               }};
 }
 
-/// A run whose detector has changed under it is stopped.
 void Leader::track_inheritance() {
   run_loop([this] { inheritance_.track_more(); });
   if (inheritance_.is_tracked()) {
     runs_.settle_inheritance();
-    if (runs_.detector_has_changed()) {
-      runs_.stop();
-    }
   }
 }
 
@@ -133,7 +129,7 @@ bool Leader::on_client_message(Peer peer, const Message& message) {
                            [&](const Hello& hello) { sessions_.open(peer, hello, busy_state(false)); });
   }
   return sessions_.is_open(peer) &&
-         (dispatch<AskHead>(message, [&](AskHead ask) { runs_.on_ask_head(peer, ask); }) ||
+         (dispatch<AskHead>(message, [&](AskHead ask) { runs_.on_ask_head(peer, ask, lost_); }) ||
           inbox_.add(peer, message) || dispatch<OwnRefusals>(message, [&](OwnRefusals own) {
             judge_.on_own_refusals(peer, own.decisions);
           }));
@@ -149,6 +145,7 @@ void Leader::on_command(Peer peer, const Command& command) {
   if (!sessions_.is_open(peer)) {
     return;
   }
+  numbering_.flush();
   if (const auto* depart = std::get_if<Depart>(&command.action)) {
     departures_.begin(peer, command.tag, *depart);
     return;
@@ -162,75 +159,73 @@ void Leader::on_command(Peer peer, const Command& command) {
 }
 
 void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
-  Trigger* trigger = unsaved_.find(known.trigger);
-  if (trigger == nullptr) {
+  if (!numbering_.is_flushed(known.trigger)) {
+    waiters_.add_retry(known.trigger, waiter);
+    return;
+  }
+  const UnsavedTriggers::Found trigger = unsaved_.find(known.trigger);
+  if (!trigger) {
     if (!dumps_.answer_retry(waiter, known.trigger)) {
-      const bool has_lost_pack = lost_ != nullptr && lost_->triggers.contains(known.trigger) &&
-                                 log_.committed_state().lineage.includes(lost_->audited);
-      inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0 && !has_lost_pack);
+      const std::optional<bool> lacks_samples =
+          known.incomplete == 0 ? has_lost_samples_since(log_.committed_state(), lost_, known.trigger) : true;
+      if (lacks_samples) {
+        inherited_records_.tell_saved(waiter, known.trigger, !*lacks_samples);
+      } else {
+        sessions_.tell_unknown(waiter);
+      }
     }
     return;
   }
-  auto& waiters = trigger->waiters;
-  if (!waiters.empty() && !sessions_.is_open(waiters.back().session)) {
-    waiters.pop_back();
-  }
-  waiters.push_back(waiter);
-  if (trigger->is_announced && !trigger->is_unkept) {
+  waiters_.add_retry(known.trigger, waiter);
+  if ((trigger.entry->announced - trigger.entry->unkept).contains(trigger.place)) {
     sessions_.tell_accepted(waiter, known.trigger);
   }
 }
 
-void Leader::accept(Waiter waiter, Candidate& candidate) {
+void Leader::accept_dump(Waiter waiter, const Candidate& candidate) {
   passed_.add_window(candidate.window);
-  if (candidate.is_dump) {
-    dumps_.accept(waiter, candidate);
-    return;
-  }
-  log_.change_state().last_record_bytes = admission_.bytes_of(candidate);
-  const TriggerId id = trigger_id(log_.state().run, log_.state().counts.accepted + 1);
-  keys_.add(candidate.id, id, candidate.fingerprint);
-  const PageNumber page = log_.append(id, candidate);
-  Trigger& trigger = unsaved_.add(id);
-  trigger.decision = candidate.id;
-  trigger.page = page;
-  trigger.decision_bytes = candidate.encoded.size();
-  trigger.window = candidate.window;
-  trigger.samples = candidate.samples;
-  trigger.overtakes = admission_.overtakes(candidate);
-  trigger.modules = std::move(candidate.modules);
-  trigger.share = candidate.share;
-  trigger.waiters.push_back(waiter);
-  track(trigger);
-  waiting_room_.enter(trigger, {now_, detector_now_});
+  dumps_.accept(waiter, candidate);
 }
 
-void Leader::track(Trigger& trigger) {
-  const VolumeId volume = unarchived_volume_of(log_.state(), trigger.id).value();
-  trigger.cohort = {run_of(trigger.id), exclusion_changes_, number_of(volume)};
-  trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
-  shards_.claim(trigger);
-  needs_.add(trigger);
-  if (const SharedLinks awaited = records_.awaited_links(trigger.id)) {
-    shards_.narrow(trigger, awaited);
-    needs_.narrow(trigger, awaited);
-    records_.note_inherited_interim(trigger);
-  }
-  admission_.add(trigger);
-  runs_.on_accepted(run_of(trigger.id));
-  counts_.count_accepted(trigger);
+void Leader::on_numbered(const Rows& rows, BatchDecisions decisions) {
+  const TriggerRow& last = rows.back();
+  passed_.add_windows(rows);
+  log_.change_state().last_record_bytes =
+      context_.config.detector.module_bytes(last.samples) * last.modules.size() + last.decision_bytes;
+  track(rows, log_.append(rows, std::move(decisions)));
+  waiting_room_.enter(rows, {now_, detector_now_});
 }
 
-void Leader::on_ripe(Trigger& trigger) {
-  stages_.count_ready(now_ - trigger.ripe_at);
+Cohort Leader::cohort_of(TriggerId trigger) const {
+  const VolumeId volume = unarchived_volume_of(log_.state(), trigger).value();
+  return {run_of(trigger), exclusion_changes_, number_of(volume)};
+}
+
+UnsavedBatch& Leader::track(const Rows& rows, PageNumber page) {
+  UnsavedBatch& batch = unsaved_.add(rows, {{page}});
+  shards_.claim(batch);
+  admission_.add(rows);
+  runs_.on_accepted(rows.batch().cohort.run, rows.size());
+  counts_.count_accepted(rows);
+  return batch;
+}
+
+void Leader::on_ripe(const Rows& rows) {
+  for (const TriggerRow& row : rows) {
+    stages_.count_ready(now_ - row.ripe_at);
+  }
   unlogged_ripening_ = std::min(unlogged_ripening_, now_);
-  shards_.plan(trigger, records_.awaited_links(trigger.id), now_);
+  records_.on_ripe(rows);
+}
+
+std::optional<PageNumber> Leader::oldest_unsaved_page() {
+  return unsaved_.empty() ? inheritance_.first_untracked_page() : unsaved_.first().entry->page;
 }
 
 std::optional<TriggerId> Leader::first_not_called_saved(TriggerId from) {
   const std::optional<TriggerId> inherited = inherited_records_.first_from(from);
-  const Trigger* own = unsaved_.after(std::max(from, TriggerId{1}) - 1);
-  return own == nullptr ? inherited : std::min(own->id, inherited.value_or(own->id));
+  const UnsavedTriggers::Found own = unsaved_.after(std::max(from, TriggerId{1}) - 1);
+  return own ? std::min(own->id, inherited.value_or(own->id)) : inherited;
 }
 
 /// With only one, every pack has a copy that the PackMender can read.
@@ -241,68 +236,64 @@ std::vector<StorageId> Leader::storage_out_of_reach() const {
 
 void Leader::on_commit(const LogWriter::Commit& commit) {
   committed_ = commit.last_accepted;
-  if (!commit.saved.empty()) {
+  if (records_.on_commit(commit.page)) {
     stages_.count_commit(context_.world.now() - commit.since);
   }
-  records_.on_commit(commit);
 }
 
-void Leader::release_saved() {
-  constexpr size_t most_at_once = 256;
-  std::vector<Trigger*> saved;
-  do {
-    saved.clear();
-    for (std::optional<RecordStage::Passed> next;
-         saved.size() < most_at_once && (next = records_.take_saved());) {
-      if (Trigger* trigger = unsaved_.find(next->id)) {
-        if (!next->is_whole) {
-          trigger->complete = false;
-        }
-        saved.push_back(trigger);
-      } else {
-        inherited_records_.on_passed(*next);
-      }
-    }
-    for_each_prefetched(saved, [&](const Trigger& trigger) {
-      for (const Waiter waiter : trigger.waiters) {
-        if (!trigger.complete && !trigger.is_announced && !trigger.is_unkept) {
-          sessions_.tell_accepted(waiter, trigger.id);
-        }
-        sessions_.tell_saved(waiter, trigger.id, trigger.complete);
-      }
-      keys_.mark_saved(trigger.decision, trigger.complete);
-      shards_.release(trigger);
-      needs_.remove(trigger);
-      admission_.remove(trigger);
-      throttle_.count_saved(trigger);
-      counts_.count_saved(trigger, now_);
-      budget_.spend_on_trigger(trigger.modules.size());
-      unsaved_.erase(trigger.id);
-    });
-  } while (saved.size() == most_at_once);
+void Leader::take_reports() {
+  shards_.take_reports(budget_);
+  records_.pass_on_fetched();
+}
+
+void Leader::release(const Rows& rows, RowSet broken) {
+  UnsavedBatch* const batch = unsaved_.batch_named(rows.batch().name());
+  if (batch == nullptr) {
+    inherited_records_.on_passed(rows.front().id, broken.empty());
+    return;
+  }
+  const RowSet incomplete = (batch->incomplete & rows.set()) | broken;
+  if (const RowSet kept = incomplete - batch->announced - batch->unkept; !kept.empty()) {
+    waiters_.tell_accepted(rows & kept);
+  }
+  waiters_.tell_saved(rows, rows.set() - incomplete);
+  for (const uint32_t place : rows.set()) {
+    keys_.mark_saved(rows[place].decision, !incomplete.contains(place));
+  }
+  shards_.release(*batch, rows.set());
+  admission_.remove(rows);
+  throttle_.count_saved(rows);
+  counts_.count_saved(rows, incomplete, now_);
+  budget_.spend((Budget::per_trigger + rows.size() + rows.windows()) / releases_per_ripening);
+  unsaved_.erase(*batch, rows.set());
+}
+
+void Leader::on_secured(uint32_t shard, NamedRows rows) {
+  if (UnsavedBatch* const batch = unsaved_.batch_named(rows.batch)) {
+    batch->unsecured[shard] -= rows.set;
+    announce_if_due(*batch);
+  }
 }
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
 /// trigger whose record has gaps and awaits its commit gets it with `saved`, if its samples were kept.
-void Leader::announce_if_due(Trigger& trigger) {
+void Leader::announce_if_due(UnsavedBatch& batch) {
   announced_ = std::min(announced_, promises_.last_acceptable());
-  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete && !trigger.is_unkept &&
-      !trigger.is_announced) {
-    trigger.is_announced = true;
-    for (const Waiter waiter : trigger.waiters) {
-      sessions_.tell_accepted(waiter, trigger.id);
-    }
+  const RowSet due = batch.rows.through(announced_) - batch.unsecured.any() - batch.incomplete -
+                     batch.unkept - batch.announced;
+  if (!due.empty()) {
+    batch.announced |= due;
+    waiters_.tell_accepted(batch.rows & due);
   }
 }
 
 void Leader::announce_committed() {
   const TriggerId last = std::min(committed_, promises_.last_acceptable());
   while (announced_ < last && !budget_.is_spent()) {
-    budget_.spend(1);
-    __builtin_prefetch(unsaved_.find(announced_ + 2 * prefetch_distance));
-    Trigger* next = unsaved_.after(announced_);
-    announced_ = next == nullptr ? last : std::min(next->id, last);
+    UnsavedBatch* const next = unsaved_.after(announced_).entry;
+    announced_ = next == nullptr ? last : std::min(next->rows.back().id, last);
     if (next != nullptr) {
+      budget_.spend(next->rows.size());
       announce_if_due(*next);
     }
   }
@@ -327,8 +318,8 @@ Instant Leader::step() {
     begin_serving();
   }
   records_.begin_step();
-  run_loop([this] { shards_.take_reports(budget_); });
-  run_loop([this] { release_saved(); });
+  run_loop([this] { take_reports(); });
+  run_loop([this] { records_.pass_on_saved(std::bind_front(&Leader::release, this)); });
   run_loop([this] { announce_committed(); });
   run_loop([this] { records_.narrow_claims(); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit(), needs_.windows());
@@ -353,12 +344,13 @@ Instant Leader::step() {
   if (run_clock_.is_set()) {
     due = std::min(due, dumps_.step(now_));
   }
-  if (unsaved_.first() != nullptr || !log_.state().dumps.open.empty()) {
+  if (!unsaved_.empty() || !log_.state().dumps.open.empty()) {
     promises_.step(now_);
   }
   write_offs_.step(now_);
   departures_.step(records_.parked());
   due = std::min(due, drains_.step());
+  due = std::min(due, records_.complete_page());
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
   return has_more_to_do_ ? now_ : due;
@@ -375,6 +367,7 @@ void Leader::run_loop(absl::FunctionRef<void()> loop) {
 Instant Leader::feed_shards() {
   const bool has_room = !shards_.is_full();
   run_loop([this] { take_decisions(); });
+  numbering_.flush();
   Instant due = never;
   if (has_room) {
     run_loop([&] { due = waiting_room_.step({now_, detector_now_}, budget_); });
@@ -416,7 +409,7 @@ bool Leader::can_judge() const {
 Instant Leader::exchange_with_shards() {
   const bool was_full = shards_.is_full();
   const Instant due = shards_.send_orders(records_.recorded());
-  run_loop([this] { shards_.take_reports(budget_); });
+  run_loop([this] { take_reports(); });
   return was_full && !shards_.is_full() ? now_ : std::min(due, shards_.orders_due());
 }
 

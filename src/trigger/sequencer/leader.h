@@ -14,7 +14,7 @@
 #include "trigger/dumps/dump_stage.h"
 #include "trigger/election/standby.h"
 #include "trigger/freeing/volume_keeper.h"
-#include "trigger/model/trigger_table.h"
+#include "trigger/model/unsaved.h"
 #include "trigger/readouts/passed_log.h"
 #include "trigger/readouts/readout_watch.h"
 #include "trigger/readouts/wrong_clock_log.h"
@@ -24,21 +24,24 @@
 #include "trigger/sequencer/intake/inbox.h"
 #include "trigger/sequencer/intake/judge.h"
 #include "trigger/sequencer/intake/sessions.h"
+#include "trigger/sequencer/numbering.h"
 #include "trigger/sequencer/records/inherited_records.h"
 #include "trigger/sequencer/records/record_stage.h"
 #include "trigger/sequencer/shards/shards.h"
 #include "trigger/sequencer/shards/waiting_room.h"
 #include "trigger/sequencer/stage_meter.h"
 #include "trigger/sequencer/status_counts.h"
+#include "trigger/sequencer/waiters.h"
 
 namespace pluck {
 
 /// A trigger node for the length of one epoch. This class is a trigger's path, and its parts do the work:
 ///
-///     Inbox -> Judge -> accept -> WaitingRoom -> Shards -> (each Shard) -> Shards
-///               -> RecordStage <-> LogWriter -> release_saved -> Sessions
+///     Inbox -> Judge -> Numbering -> WaitingRoom -> RecordStage <-> Shards <-> (each Shard)
+///                                                   RecordStage <-> LogWriter -> release -> Waiters
 ///
-/// All but the shards is the *sequencer*, which has one thread.
+/// From the Numbering on, triggers go that way as Rows. All but the shards is the *sequencer*, which has one
+/// thread.
 ///
 /// It works ahead of its commits, but says nothing to a client that is not committed. When it is deposed all
 /// of it is thrown away.
@@ -78,16 +81,22 @@ class Leader {
 
   void on_command(Peer peer, const Command& command);
   void answer_retry(Waiter waiter, const KeyIndex::Entry& known);
-  void accept(Waiter waiter, Candidate& candidate);
-  void track(Trigger& trigger);
-  void on_ripe(Trigger& trigger);
+  void accept_dump(Waiter waiter, const Candidate& candidate);
+  void on_numbered(const Rows& rows, BatchDecisions decisions);
+  Instant ripe_at(const TriggerRow& row) const { return waiting_room_.ripe_at(row, {now_, detector_now_}); }
+  Cohort cohort_of(TriggerId trigger) const;
+  UnsavedBatch& track(const Rows& rows, PageNumber page);
+  void on_ripe(const Rows& rows);
+  std::optional<PageNumber> oldest_unsaved_page();
   std::optional<TriggerId> first_not_called_saved(TriggerId from);
   void on_commit(const LogWriter::Commit& commit);
-  void release_saved();
+  void take_reports();
+  void release(const Rows& rows, RowSet broken);
   /// For Office::unheard_storage.
   std::vector<StorageId> storage_out_of_reach() const;
   void announce_committed();
-  void announce_if_due(Trigger& trigger);
+  void on_secured(uint32_t shard, NamedRows rows);
+  void announce_if_due(UnsavedBatch& batch);
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);
   Instant feed_shards();
@@ -103,13 +112,14 @@ class Leader {
   TriggerContext context_;
   Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
-  TriggerTable unsaved_;
+  UnsavedTriggers unsaved_;
   ReadoutWatch readouts_;
   RunClock run_clock_;
   LogWriter log_;
   ReadoutPromises promises_{log_, readouts_};
   PassedLog passed_{log_.state().passed, readouts_.modules().readouts().size()};
   Sessions sessions_;
+  Waiters waiters_{sessions_};
   ConfigurationLog configuration_;
   DeadTimeLog dead_time_;
   RunControl runs_;
@@ -122,11 +132,16 @@ class Leader {
   Reprieve reprieve_{context_.config};
   StageMeter stages_;
   Shards shards_;
-  Needs needs_{context_.config, unsaved_, shards_};
+  Needs needs_{context_.config, shards_};
   LeftPacks left_packs_{context_, log_, needs_, readouts_};
   WaitingRoom waiting_room_;
   Admission admission_;
   EraSearch era_search_{context_, log_.committed_state()};
+  Numbering numbering_{context_.config.detector,
+                       log_.state(),
+                       {.ripe_at = [this](const TriggerRow& row) { return ripe_at(row); },
+                        .cohort_of = std::bind_front(&Leader::cohort_of, this),
+                        .on_batch = std::bind_front(&Leader::on_numbered, this)}};
   Judge judge_;
   Inheritance inheritance_;
   RecordStage records_;

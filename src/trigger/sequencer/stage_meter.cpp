@@ -34,7 +34,7 @@ StageMeter::StageMeter(const Config& config, Epoch epoch) : times_{.epoch = epoc
 }
 
 void StageMeter::count_batch(uint32_t group, Instant created, Instant sent, Instant now,
-                             std::span<const Part> parts) {
+                             std::span<const Part> parts, Duration lag) {
   period_start_ = std::min(period_start_, now);
   if (now >= period_start_ + period) {
     compare_hosts(now);
@@ -53,9 +53,11 @@ void StageMeter::count_batch(uint32_t group, Instant created, Instant sent, Inst
     slowest = slowest == nullptr || time_of(part) > time_of(*slowest) ? &part : slowest;
   }
   GroupStages& stages = times_.groups.at(group);
-  stages.queue.add(sent - created);
+  const Duration fetch_lag = slowest != nullptr ? std::min(slowest->lag_time, slowest->fetch_time) : 0ns;
+  stages.lag.add(lag + fetch_lag);
+  stages.queue.add(sent - created - lag);
   stages.relay.add(now - sent - (slowest != nullptr ? time_of(*slowest) : 0ns));
-  stages.fetch.add(slowest != nullptr ? slowest->fetch_time : 0ns);
+  stages.fetch.add(slowest != nullptr ? slowest->fetch_time - fetch_lag : 0ns);
   stages.store.add(slowest != nullptr ? slowest->store_time : 0ns);
 }
 

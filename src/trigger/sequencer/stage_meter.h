@@ -15,7 +15,9 @@ class StageMeter {
   StageMeter(const Config& config, Epoch epoch);
 
   void count_ready(Duration waited) { times_.ready.add(waited); }
-  void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts);
+  /// `lag` is as in Order.
+  void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts,
+                   Duration lag = {});
   /// These builders' hosts stay slow, however quickly others make their parts. But the spell is only known
   /// to have lasted until their last late part.
   void count_relieved(const RangeSet<uint32_t>& builders);

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "format/trigger_messages.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
@@ -15,18 +15,22 @@ class StatusCounts {
         status_{.waits = std::vector<uint64_t>(wait_buckets),
                 .modules = std::vector<ModuleStatus>(detector.modules)} {}
 
-  void count_accepted(const Trigger& trigger) {
-    const uint64_t bytes = detector_.module_bytes(trigger.samples);
-    for (const ModuleId module : trigger.modules) {
-      ++status_.modules[module.value].triggers;
-      status_.modules[module.value].bytes += bytes;
+  void count_accepted(const Rows& rows) {
+    for (const TriggerRow& row : rows) {
+      const uint64_t bytes = detector_.module_bytes(row.samples);
+      for (const ModuleId module : row.modules) {
+        ++status_.modules[module.value].triggers;
+        status_.modules[module.value].bytes += bytes;
+      }
     }
   }
 
-  void count_saved(const Trigger& trigger, Instant now) {
-    const auto microseconds = static_cast<uint64_t>(std::max(0ns, now - trigger.ripe_at) / 1us);
-    ++status_.waits[std::min<size_t>(std::bit_width(microseconds), wait_buckets - 1)];
-    status_.incomplete += trigger.complete ? 0 : 1;
+  void count_saved(const Rows& rows, RowSet incomplete, Instant now) {
+    for (const TriggerRow& row : rows) {
+      const auto microseconds = static_cast<uint64_t>(std::max(0ns, now - row.ripe_at) / 1us);
+      ++status_.waits[std::min<size_t>(std::bit_width(microseconds), wait_buckets - 1)];
+    }
+    status_.incomplete += incomplete.size();
   }
 
   void count_dead_time(Duration length) { status_.dead_time += length; }

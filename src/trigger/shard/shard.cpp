@@ -26,6 +26,7 @@ Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const S
       keeper_(world, config, builders, block, epoch),
       dispatcher_(world, config, builders, block, keeper_.lags(), keeper_.deliveries(), keeper_.passes(),
                   std::bind_front(&Shard::complete, this)),
+      sorter_(config.detector, block),
       planner_(world, config, block, dispatcher_) {}
 
 void Shard::on_open(Peer peer) {
@@ -78,7 +79,7 @@ void Shard::take_orders() {
     facts_ = orders.facts;
     review_ = orders.review != nullptr ? orders.review : review_;
     planner_.set_terms(std::move(orders.terms), facts_->log);
-    for (FetchBatch& batch : orders.fetches) {
+    for (FetchBatch& batch : sorter_.batches_of(orders.fetches)) {
       PLUCK_CHECK(review_ != nullptr);
       intake.spend(Budget::per_trigger * batch.rows.size());
       planner_.plan(std::move(batch));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "trigger/shard/claims/keeper.h"
+#include "trigger/shard/planning/fetch_sorter.h"
 #include "trigger/shard/planning/planning_desk.h"
 
 namespace pluck {
@@ -45,6 +46,7 @@ class Shard : public Machine {
   std::shared_ptr<const ReadoutReview> review_;
   Keeper keeper_;
   Dispatcher dispatcher_;
+  FetchSorter sorter_;
   PlanningDesk planner_;
 
   ShardReport report_;  ///< The next one. Its `is_full` is still that of the last.

@@ -13,13 +13,6 @@
 
 namespace pluck {
 
-/// A TriggerPart, with the next so many of ShardOrders::modules.
-struct ClaimOrder {
-  TriggerId id;
-  SampleRange samples;
-  uint32_t modules = 0;
-};
-
 /// What a shard has to know of the log and of storage.
 struct ShardFacts {
   LogState log;                    ///< With only `run`, `excluded`, `lineage` and `cut_short`.
@@ -33,18 +26,18 @@ struct ShardFacts {
 struct ShardOrders {
   std::shared_ptr<const ShardFacts> facts;
   std::optional<PassedTimes> inherited;  ///< In the first orders.
-  std::vector<ClaimOrder> claims;
-  std::vector<ModuleId> modules;
+  /// Those with a module in the shard. The first shard also has those with none.
+  std::vector<Rows> claims;
   TriggerId numbered;  ///< The shard now has its parts of all triggers up to this one.
-  std::vector<std::pair<TriggerId, SharedLinks>> narrows;
-  std::vector<TriggerId> releases;
+  std::vector<std::pair<NamedRows, SharedLinks>> narrows;
+  std::vector<NamedRows> releases;
   RangeSet<LinkId> behind;  ///< For LagWatch::note_behind().
   /// Keeps go out only for a review, and the first comes after the last inherited claim (R3).
   std::shared_ptr<const ReadoutReview> review;
   std::optional<bool> is_rank_confirmed;
 
   PlanningTerms terms;  ///< They hold for all of `fetches`.
-  std::vector<FetchBatch> fetches;
+  std::vector<FetchOrder> fetches;
 
   uint64_t work = 0;  ///< Of all claims and fetches so far, in the units of a Budget.
   /// Asks for a ShardAudit. It is the samples of all claims so far, without sharing.
@@ -65,7 +58,7 @@ struct ShardAudit {
 /// (R4), and doubts an unheard storage node before a record names a pack on it (B2).
 struct ShardReport {
   std::vector<ReadoutAnswer> answers;
-  std::vector<TriggerId> secured;  ///< The shard's nodes keep these triggers' samples.
+  std::vector<NamedRows> secured;  ///< The shard's nodes keep these triggers' samples.
   bool asks_rank = false;          ///< As in ReadoutRoutes.
 
   std::vector<FinishedJob> jobs;

@@ -6,8 +6,10 @@
 // In an archiver, the one worker that removes the file $STOP_ONCE stops before it gives a file a name that
 // has $STOP_BEFORE in it, or if that is "volume", before it gives a volume its name.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -89,6 +91,12 @@ extern "C" pid_t fork() {
 extern "C" int flock(int file, int operation) {
   if (std::getenv("NO_LOCKS") != nullptr) {
     errno = ENOLCK;
+    return -1;
+  }
+  struct stat status{};
+  if (std::getenv("NFS_LOCKS") != nullptr && (operation & LOCK_EX) != 0 && fstat(file, &status) == 0 &&
+      S_ISREG(status.st_mode) && (fcntl(file, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+    errno = EBADF;
     return -1;
   }
   return real<decltype(flock)>("flock")(file, operation);

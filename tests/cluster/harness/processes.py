@@ -40,6 +40,16 @@ def parent_of(pid):
     return int(_read(pid, "stat").rpartition(b") ")[2].split()[1])
 
 
+def arguments_of(pid):
+    return os.fsdecode(_read(pid, "cmdline")).split("\0")
+
+
+def runs(pid, program):
+    with contextlib.suppress(OSError):
+        return os.path.samefile(f"/proc/{pid}/exe", program)
+    return False
+
+
 def children_of(pid):
     return list(map(int, _read(pid, f"task/{pid}/children").split()))
 

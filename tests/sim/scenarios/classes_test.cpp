@@ -97,6 +97,38 @@ TEST_P(Scenario, BystandersDoNotTravelWithAHotModule) {
   EXPECT_LT(longest_wait(bystanders), 100ms);
 }
 
+/// Plays 6 s of triggers on both readout hosts, which share the builders, with slow ports everywhere.
+void expect_quick_beside_last_host(Trial& trial, const std::function<Decision(uint32_t, Duration)>& on) {
+  trial.cluster.network.conditions.host_bytes_per_second = 1e6;
+  trial.run_for(1s);
+  Attempts hot;
+  Attempts bystanders;
+  while (hot.size() < 300) {
+    hot.push_back(&trial.submit(on(3, 20ms)));
+    bystanders.push_back(&trial.submit(on(0, 1ms)));
+    trial.run_for(20ms);
+  }
+  trial.run_for(1s);
+  EXPECT_GT(longest_wait(hot), 1s);
+  EXPECT_LT(longest_wait(bystanders), 1s);
+  const auto is_quick = [](const Attempt* attempt) { return longest_wait({attempt}) < 100ms; };
+  EXPECT_GT(std::ranges::count_if(bystanders, is_quick), 200);
+}
+
+TEST_P(Scenario, APausedHostCostsOtherHostsTriggersLittle) {
+  Trial& trial = begin();
+  trial.faults.pause(trial.node(Role::readout, 1).id, 8s);
+  expect_quick_beside_last_host(
+      trial, [&](uint32_t on, Duration length) { return decision(module(on), 0s, length); });
+}
+
+TEST_P(Scenario, AHostWhoseRepliesAreLateCostsOtherHostsTriggersLittle) {
+  Trial& trial = begin();
+  trial.faults.delay(trial.node(Role::readout, 1).id, 700ms, 8s);
+  expect_quick_beside_last_host(
+      trial, [&](uint32_t on, Duration length) { return decision(module(on), 0s, length); });
+}
+
 TEST_P(Scenario, AFullBulkClassMakesOnlyTheHotModulesBusy) {
   Config config = one_group_config();
   config.max_wait = 500ms;

@@ -74,6 +74,28 @@ class SlowLeader {
   SimWorld& world_;
 };
 
+/// Counts the decisions that clients cut short, as being beyond their credit.
+class ExcessTap {
+ public:
+  explicit ExcessTap(Trial& trial) : network_(trial.cluster.network), other_tap_(network_.tap) {
+    network_.tap = [this](NodeId from, NodeId to, std::vector<Message>& messages) {
+      dispatch<Excess>(messages.front(), [this](const Excess& excess) { count_ += excess.traces.size(); });
+      other_tap_(from, to, messages);
+    };
+  }
+  ExcessTap(const ExcessTap&) = delete;
+  ExcessTap& operator=(const ExcessTap&) = delete;
+  ~ExcessTap() { network_.tap = other_tap_; }
+
+  /// Since the last call.
+  size_t take_count() { return std::exchange(count_, 0); }
+
+ private:
+  SimNetwork& network_;
+  decltype(SimNetwork::tap) other_tap_;
+  size_t count_ = 0;
+};
+
 /// Many modules make a decision dear for the leader, so that few are enough to overload it.
 Config many_modules() {
   Config config = small_config();
@@ -115,7 +137,9 @@ TEST_P(Overload, TenTimesWhatTheLeaderCanTakeCostsNeitherItsRateNorAModestClient
   const auto tenfold = static_cast<size_t>(10 * most);
   flood.play(200ms, tenfold);
   const TimeRange times{trial.loop.clock(), trial.loop.clock() + 1s};
+  ExcessTap excess(trial);
   EXPECT_GT(flood.play(1s, tenfold), 0.9 * most);
+  EXPECT_GT(excess.take_count(), flood.flood.size() * 3 / 4);
   const Attempts flooded = flood.flood;
   const Attempts modest = flood.modest;
   flood.play(500ms, tenfold);
@@ -129,6 +153,20 @@ TEST_P(Overload, TenTimesWhatTheLeaderCanTakeCostsNeitherItsRateNorAModestClient
   flood.play(200ms, 10);
   trial.run_for(300ms);
   EXPECT_EQ(share_of(flood.flood, RefusalReason::busy), 0);
+}
+
+TEST_P(Overload, ARetryAmongDecisionsThatHaveWaitedTooLongGetsItsTrigger) {
+  Trial& trial = begin(many_modules());
+  Flood flood(trial, on_all_modules);
+  const Attempt& first = answered(trial.submit(flood.next(on_all_modules)));
+  const SlowLeader slow(trial);
+  const Attempt* last = nullptr;
+  for (int count = 0; count < 8000; ++count) {
+    last = &trial.submit(flood.next(on_all_modules));
+  }
+  const Attempt& retry = trial.submit(first.decision);
+  EXPECT_EQ(answered(*last).refusal_detail, "client backlog");
+  EXPECT_EQ(answered(retry).trigger, first.trigger);
 }
 
 TEST_P(Overload, AClientThatSendsInBurstsIsNotBusyOnceAnOverloadIsOver) {
@@ -190,10 +228,16 @@ TEST_P(Overload, ACreditFromBeforeAStallCostsNoneOfItsDecisions) {
   Flood flood(trial, on_all_modules);
   flood.play(3500ms, 100);
   ASSERT_GT(share_of(flood.flood, RefusalReason::busy), 0);
+  ExcessTap excess(trial);
+  for (int ticks = 0; excess.take_count() == 0; ++ticks) {
+    ASSERT_LT(ticks, 300) << "no credit is in force";
+    flood.play(tick, 100);
+  }
   for (const Node& node : trial.config.nodes_of(Role::trigger)) {
     trial.faults.pause(node.id, 1200ms);
   }
   flood.play(1200ms, 10);
+  ASSERT_GT(excess.take_count(), 0);
   trial.run_for(2s);
   EXPECT_EQ(share_of(flood.flood, RefusalReason::busy), 0);
 }

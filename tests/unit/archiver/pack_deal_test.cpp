@@ -57,6 +57,20 @@ TEST(PackDeal, EachPackIsInOneBoundedShareOfAFitHost) {
   }
 }
 
+TEST(PackDeal, TheSharesAreTheSameWhoeverIsFitAndThoseOfOthersAreSpread) {
+  std::mt19937 random(1);
+  const std::vector<BlobRef> packs = packs_on(20, 2000, 10'000'000, random);
+  const std::vector<DealtShare> of_all = deal_packs(with_hosts(10), {{{0, 10}}}, packs);
+  const std::vector<DealtShare> of_some = deal_packs(with_hosts(10), {{{3, 10}}}, packs);
+  ASSERT_EQ(of_all.size(), of_some.size());
+  std::map<uint32_t, int> shares;
+  for (size_t place = 0; place < of_all.size(); ++place) {
+    EXPECT_TRUE(
+        std::ranges::equal(of_all[place].packs, of_some[place].packs, {}, &BlobRef::id, &BlobRef::id));
+    EXPECT_LE(++shares[of_some[place].archiver], 2);
+  }
+}
+
 TEST(PackDeal, ASmallVolumeGoesToFewHostsAndALargeOneStaysWhereItIs) {
   for (const auto& [count, players] : {std::pair(50U, 1U), {350, 3}, {10'000, 10}}) {
     std::mt19937 random(count);

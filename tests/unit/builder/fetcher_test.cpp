@@ -75,7 +75,8 @@ class Port final : public World {
   DetectorTime clock() const override { return {}; }
   uint64_t random() override { return dice_(); }
   void keep_open(Peer /*dialled*/) override {}
-  bool is_open(Peer peer) const override { return !closed.contains(peer); }
+  /// There is one connection to each node.
+  bool is_open(Peer peer) const override { return peer.value < peers_per_line && !closed.contains(peer); }
   void close(Peer peer) override {
     closed.insert(peer);
     closing_.push_back(peer);
@@ -321,6 +322,18 @@ TEST(Fetcher, PartsThatAreTakenOverFromAStutteringHostKeepUp) {
     port.stutter = 30ms;
     EXPECT_EQ(most_open_jobs(port, job_class, 1, 1'000'000, 80ms), 0);
     EXPECT_TRUE(port.closed.empty());
+  }
+}
+
+TEST(Fetcher, ASickHostIsAskedForWholePartsAtOnce) {
+  for (const JobClass job_class : all_classes) {
+    Port port(10, 125e6, 0, 10);
+    port.source_rate = 125e6;
+    port.round_trip = 2ms;
+    port.stutter = 50ms;
+    EXPECT_LE(most_open_jobs(port, job_class, 1, 2'000'000, 25ms), 3);
+    EXPECT_TRUE(port.closed.empty());
+    EXPECT_LE(port.longest_queue, shallow_queue);
   }
 }
 

@@ -7,7 +7,9 @@
 #include <map>
 #include <string>
 
+#include "config/copy_watch.h"
 #include "config/host_copy.h"
+#include "config/live_keys.h"
 #include "config/load.h"
 #include "config/parse.h"
 #include "support/temporary_folder.h"
@@ -97,6 +99,54 @@ class InForce : public testing::Test {
   TemporaryFolder folder_;
   fs::path file_ = folder_.path() / "one/pluck.toml";
 };
+
+TEST_F(InForce, AWatchSeesEachCopyOnce) {
+  CopyWatch watch(file_.parent_path() / "data", file_);
+  EXPECT_TRUE(watch.look());
+  EXPECT_FALSE(watch.look());
+  write("[cluster]\ndir = 'data'\nbuilders = 2\ncredit_bytes = 7");
+  EXPECT_TRUE(store_copy(read_proposal(watch.config().value(), file_).value().config, file_));
+  EXPECT_TRUE(watch.look());
+  EXPECT_EQ(watch.config().value().credit_bytes, 7);
+  EXPECT_TRUE(end_copies(file_.parent_path() / "data"));
+  EXPECT_TRUE(watch.look());
+  EXPECT_FALSE(watch.config());
+}
+
+TEST(LiveKeys, OnlySettingsMayDifferWithinOnePlan) {
+  const auto has_one_plan = [](const std::string& rest) {
+    return have_one_plan(after({}, detector), after({}, detector + rest), "/etc/p.toml");
+  };
+  EXPECT_TRUE(has_one_plan("# A comment\n[cluster]\ndir = 'elsewhere'"));
+  EXPECT_TRUE(has_one_plan("[cluster]\nformat = 6\ncredit_bytes = 9\n[admission]\nshares = { beam = 0.5 }"));
+  for (const std::string rest : {"link_wait_s = 3", "hold_s = 1", "[links]\nlisten = 'any'",
+                                 "[cluster]\nbuilders = 1", "[archive]\ndirs = ['/a', '/b']"}) {
+    EXPECT_FALSE(has_one_plan(rest)) << rest;
+  }
+}
+
+TEST(LiveKeys, AQuotaMayOnlyGrow) {
+  const auto is_live = [](const char* from, const char* to) {
+    return Difference{std::string(quota_key), from, to}.is_live();
+  };
+  EXPECT_TRUE(is_live("900", "1000"));
+  EXPECT_TRUE(is_live("900", "0"));
+  EXPECT_FALSE(is_live("1000", "900"));
+  EXPECT_FALSE(is_live("0", "900"));
+}
+
+TEST(LiveKeys, ANodeIsStaleOnlyInWhatItsRoleReads) {
+  const auto settings = [](const std::string& rest) {
+    return settings_of(after({}, detector + rest), "/etc/p.toml");
+  };
+  const std::vector<Setting> first = settings("[cluster]\nformat = 5\n[admission]\nshares = { beam = 0.5 }");
+  const std::vector<Setting> second = settings("[selection]\nseed = 3\n[admission]\ndump_s = 9");
+  EXPECT_THAT(stale_keys(Role::trigger, first, second), ElementsAre("admission.shares.beam", format_key));
+  EXPECT_THAT(stale_keys(Role::monitor, first, second), ElementsAre("admission.dump_s", format_key));
+  EXPECT_THAT(stale_keys(Role::readout, first, second), ElementsAre(format_key));
+  EXPECT_THAT(stale_keys(Role::link, first, second), IsEmpty());
+  EXPECT_THAT(differing_keys(settings(""), settings("[cluster]\nformat = 6\ndir = 'other'")), IsEmpty());
+}
 
 TEST_F(InForce, TheCopyCountsUntilItIsEnded) {
   write("[cluster]\ndir = 'data'\nbuilders = 3");

@@ -6,6 +6,7 @@
 
 #include "config/limits.h"
 #include "config/profiles.h"
+#include "format/configuration.h"
 #include "support/temporary_folder.h"
 
 namespace pluck {
@@ -34,6 +35,39 @@ Config parsed(const std::string& text) {
 std::string refusal(const std::string& text) {
   const Result<Config> config = parse_config(text, "p.toml");
   return config || config.error().kind != Error::Kind::bad_input ? "not refused" : config.error().message;
+}
+
+TEST(Load, HitsAddAFinderBesideEachReadoutNodeAndChangeNoPlan) {
+  const Config before = parsed(minimal);
+  const Config config = parsed(minimal + "[hits]\nthreshold = 60\nmasked = [\"39:63\", \"2:0\"]\n");
+  EXPECT_EQ(config.hits.max_rate_hz, 7812);
+  EXPECT_THAT(config.hits.masked, ElementsAre(LinkChannel{LinkId{2}, 0}, LinkChannel{LinkId{39}, 63}));
+  EXPECT_EQ(shape_of(config), shape_of(before));
+  EXPECT_EQ(addresses_of(config), addresses_of(before));
+  EXPECT_EQ(config.source.places.size(), before.source.places.size());
+  ASSERT_EQ(config.nodes.size(), before.nodes.size() + 4);
+  const Node& finder = config.nodes.back();
+  EXPECT_EQ(config.find_node("finder-3"), finder.id);
+  EXPECT_EQ(finder.port, before.nodes_of(Role::storage).back().port + 4);
+  EXPECT_EQ(finder.dir, "/somewhere/state/finder-3");
+}
+
+TEST(Load, WrongHitSettingsAreRefused) {
+  const std::string on = "[hits]\nthreshold = 60\n";
+  for (const auto& [text, cause] : std::initializer_list<std::pair<std::string, std::string>>{
+           {minimal + "[hits]\n", "hits.threshold: is missing"},
+           {minimal + "[hits]\nthreshold = 0\n", "from 1 to 65534"},
+           {minimal + on + "max_rate_hz = 2000000\n", "from 1 to 1562500"},
+           {minimal + on + "masked = [\"7\"]\n", "not a link and a channel"},
+           {minimal + on + "masked = [\"7:-1\"]\n", "not a link and a channel"},
+           {minimal + on + "masked = [\"40:0\"]\n", "the last is 39:63"},
+           {minimal + on + "masked = [\"0:64\"]\n", "the last is 39:63"},
+           {minimal + on + "treshold = 1\n", "treshold"},
+           {changed("640", "5000000") + on, "raise detector.buffer_s to 10.24"},
+           {changed("modules = 4", "modules = 400") + on + "[cluster]\nreadouts = 1\n", "more readout nodes"},
+           {minimal + on + "[cluster]\nbase_port = 65510\n", "the finders' ports"}}) {
+    EXPECT_THAT(refusal(text), HasSubstr(cause));
+  }
 }
 
 TEST(Load, AnArchiveHasTwoFoldersAndAddsOneNodeAfterAllOthers) {

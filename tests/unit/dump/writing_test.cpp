@@ -499,6 +499,27 @@ TEST(Dump, KeepsItsMarkIfItsHostRebootsAgainBeforeItsEnd) {
   EXPECT_THAT(rig.check(), testing::Contains(Field(&Gap::range, testing::Property(&SampleRange::size, 1))));
 }
 
+TEST(Dump, IsNotCompleteThoughItsSecondWriterNeverHeardOfTheFirstPass) {
+  for (const bool is_given_up : {false, true}) {
+    SCOPED_TRACE(is_given_up);
+    DumpRig rig{1, dump_config(4)};
+    rig.order(0s, 8s, {LinkId{0}, LinkId{1}});
+    set_others_read_only(rig, true);
+    rig.loop.run_for(4s);
+    reboot_behind(rig);
+    set_others_read_only(rig, false);
+    for (uint32_t node = 1; node < rig.size(); ++node) {
+      rig.start(node);
+    }
+    rig.loop.run_for(20s);
+    rig.cut_power();
+    rig.is_given_up = is_given_up;
+    rig.restore_power();
+    ASSERT_TRUE(rig.gets_two_copies());
+    EXPECT_THAT(rig.check(), is_only_a_mark());
+  }
+}
+
 /// A manifest is on its way to the disk at some of these moments.
 TEST(Dump, IsCompleteThoughALeaderLeavesItOutAndOrdersItAgain) {
   for (Duration moment = 3s; moment < 4500ms; moment += 250ms) {

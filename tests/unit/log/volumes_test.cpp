@@ -6,6 +6,8 @@
 
 #include "format/storage_messages.h"
 #include "log/archive_places.h"
+#include "log/clock_offsets.h"
+#include "log/damaged_volumes.h"
 #include "log/dumps.h"
 
 namespace pluck {
@@ -244,6 +246,68 @@ TEST(LostPacks, TheSetIsBoundedAndNeverLeavesOneOut) {
     EXPECT_LE(set.ranges.size(), max_lost_ranges);
     EXPECT_TRUE(std::ranges::all_of(packs, [&](const BlobId& pack) { return set.contains(pack); }));
     EXPECT_TRUE(writers > max_lost_ranges || !set.contains({1, 0}));
+  }
+}
+
+TEST_F(Volumes, TheLogKnowsADamagedRecordUntilASupplementHasItsPack) {
+  state.version = newest_version;
+  const VerifiedVolume whole = fill();
+  VerifiedVolume lacking = whole;
+  add_lost(lacking.lost_packs, {5, 1});
+  lacking.damaged = as_damaged(run, {{{3, 4}}});
+  ASSERT_TRUE(note(1, lacking));
+  EXPECT_EQ(has_lost_samples_since(state, nullptr, trigger_id(run, 3)), true);
+  EXPECT_EQ(has_lost_samples_since(state, nullptr, trigger_id(run, 4)), false);
+  ASSERT_TRUE(note(1, whole));
+  ASSERT_TRUE(note(1, lacking)) << "an old report";
+  EXPECT_EQ(has_lost_samples_since(state, nullptr, trigger_id(run, 3)), false);
+}
+
+TEST_F(Volumes, NoDamagedRecordIsForgottenHoweverManyThereAre) {
+  state.version = newest_version;
+  state.released.add({RunNumber{1}, RunNumber{100}});
+  RangeSet<uint64_t> odd;
+  for (uint64_t number = 1; number < 300; number += 2) {
+    odd.add({number, number + 1});
+  }
+  for (RunNumber each{1}; each < RunNumber{100}; ++each) {
+    note_damaged(state, volumes_of(each), as_damaged(each, odd));
+  }
+  for (RunNumber each{1}; each < RunNumber{100}; ++each) {
+    for (uint64_t number = 1; number < 300; ++number) {
+      ASSERT_NE(has_lost_samples_since(state, nullptr, trigger_id(each, number)), !odd.contains(number));
+    }
+  }
+  size_t ranges = 0;
+  for (const DamagedVolume& volume : state.volumes.damaged) {
+    ranges += volume.records.exact.ranges.size() + volume.records.rough.ranges.size();
+  }
+  EXPECT_LE(ranges, max_damaged_ranges);
+  EXPECT_EQ(has_lost_samples_since(state, nullptr, trigger_id(RunNumber{99}, 1)), true);
+}
+
+TEST_F(Volumes, AHeadHasEverySuspectInAFewRanges) {
+  LostRecords told{.audited = state.lineage.position({})};
+  for (uint64_t number = 1; number < 100'000; number += 3) {
+    told.triggers.add({trigger_id(run, number), trigger_id(run, number + 1)});
+  }
+  const RangeSet<TriggerId> suspects = suspects_among(state, &told);
+  EXPECT_TRUE((told.triggers - suspects).empty());
+  EXPECT_LE(suspects.ranges.size(), 256);
+  told.audited.era = EraId{8};
+  EXPECT_TRUE(suspects_among(state, &told).empty());
+}
+
+TEST_F(Volumes, EachRunKeepsItsClockOffset) {
+  state.version = newest_version;
+  EXPECT_EQ(clock_offset_of(state, run), std::nullopt);
+  for (const Duration offset : {37s, 37s, 38s, 37s}) {
+    ++state.run;
+    note_clock_offset(state, offset);
+  }
+  EXPECT_EQ(state.clock_offsets.size(), 3);
+  for (RunNumber each{1}; each < run + 6; ++each) {
+    EXPECT_EQ(clock_offset_of(state, each), each == run + 3 ? 38s : 37s);
   }
 }
 

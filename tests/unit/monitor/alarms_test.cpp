@@ -5,6 +5,7 @@
 
 #include "healthy_cluster.h"
 #include "monitor/aftermath.h"
+#include "monitor/archive_lag.h"
 #include "monitor/metrics.h"
 #include "monitor/recording.h"
 #include "monitor/trends.h"
@@ -449,6 +450,36 @@ TEST_F(Alarms, MetricsHaveEveryKindAndLeaveOutWhatIsNotKnown) {
   EXPECT_THAT(prometheus_text(status, config),
               AllOf(HasSubstr(R"(pluck_alarm{kind="no_leader",severity="critical"} 1)"),
                     Not(HasSubstr("pluck_records_saved_total")), Not(HasSubstr("pluck_single_copy_blobs"))));
+}
+
+TEST_F(Alarms, ASilentReadoutNodeIsCriticalOnlyWhileSomeLinkOfItIsWanted) {
+  const auto severity = [this] { return find_alarms(status, config).at(0).severity; };
+  report_of("readout-3").reset();
+  report_of("readout-4").reset();
+  for (const uint32_t readout : {3U, 4U}) {
+    EXPECT_EQ(severity(), Severity::critical);
+    for (const LinkId link : config.links_of_readout(readout)) {
+      state().excluded.add({link, link + 1});
+    }
+  }
+  EXPECT_EQ(severity(), Severity::warning);
+  EXPECT_THAT(alarms(), testing::Contains(alarm("readout_silent", "all excluded")));
+}
+
+TEST_F(Alarms, InvalidDecisionsAloneAreNotCritical) {
+  refuse(RefusalReason::invalid, 900);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("triggers_refused", "900 invalid")));
+  EXPECT_EQ(find_alarms(status, config).at(0).severity, Severity::warning);
+  refuse(RefusalReason::too_late, 90);
+  EXPECT_EQ(find_alarms(status, config).at(0).severity, Severity::critical);
+}
+
+TEST_F(Alarms, RunsThatWaitWithoutAVolumeCountForTheArchivesLag) {
+  add_archiver();
+  state().run = RunNumber{5};
+  set_trend(waiting_runs_age_metric, 600);
+  set_trend(waiting_runs_bytes_metric, 3e6);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("archive_behind", "4 volumes behind: 3.0 MB of the last 600 s")));
 }
 
 }  // namespace

@@ -204,5 +204,29 @@ TEST_F(TrendsTest, OtherProgramsFilesAreNoForecast) {
   EXPECT_EQ(trends.seconds_until_full(StorageId{0}), std::nullopt);
 }
 
+TEST_F(TrendsTest, ASourceThatHangsSoonAfterARollIsMissed) {
+  const auto fallen_from_after = [&](int polls, uint64_t hz) {
+    for (int count = 0; count < polls; ++count) {
+      state().counts.accepted += hz;
+      poll();
+    }
+    return find_metric({.metrics = trends.metrics()}, fallen_rate_metric);
+  };
+  const auto roll = [&] {
+    ++state().run;
+    state().counts = {};
+  };
+  for (const int sound : {2, 12, 25}) {
+    EXPECT_EQ(fallen_from_after(40, 200), std::nullopt);
+    roll();
+    EXPECT_EQ(fallen_from_after(sound, 200), std::nullopt);
+    EXPECT_EQ(fallen_from_after(11, 1), 200) << sound;
+    EXPECT_EQ(fallen_from_after(100, 1), 200) << sound;
+  }
+  EXPECT_EQ(fallen_from_after(40, 200), std::nullopt);
+  roll();
+  EXPECT_EQ(fallen_from_after(20, 5), std::nullopt) << "a run that begins slowly is meant to";
+}
+
 }  // namespace
 }  // namespace pluck

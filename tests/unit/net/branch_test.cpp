@@ -56,6 +56,49 @@ struct Server : Echo {
   Echo helper{branch->world()};
 };
 
+/// Passes the connection from one branch to the other, as often as it can.
+struct Juggler : Echo {
+  explicit Juggler(World& own) : Echo(own) {
+    branches[0]->start(helpers[0]);
+    branches[1]->start(helpers[1]);
+  }
+  ~Juggler() override {
+    branches[0]->stop();
+    branches[1]->stop();
+  }
+  Instant step() override {
+    if (!std::exchange(has_begun, world.is_open(last) || has_begun) && has_begun) {
+      pass_on();
+    }
+    return never;
+  }
+  void pass_on() {
+    Branch& branch = *branches.at(++moves % 2);
+    if (branch.adopt(last)) {
+      branch.post([this, &branch, &helper = helpers.at(moves % 2), peer = last] {
+        helper.after_echo = [this, &branch, peer] { branch.give_back(peer, [this] { pass_on(); }); };
+      });
+    }
+  }
+
+  struct Helper : Echo {
+    using Echo::Echo;
+    Instant step() override {
+      if (after_echo && std::exchange(seen, echoed) != echoed) {
+        std::exchange(after_echo, {})();
+      }
+      return never;
+    }
+
+    std::function<void()> after_echo;
+    uint64_t seen = 0;
+  };
+  std::array<std::unique_ptr<Branch>, 2> branches{world.branch("one"), world.branch("other")};
+  std::array<Helper, 2> helpers{Helper(branches[0]->world()), Helper(branches[1]->world())};
+  bool has_begun = false;
+  uint64_t moves = 0;
+};
+
 /// Runs on a branch, keeps many numbers on their way, and passes their echoes to the parent.
 struct Counter : Machine {
   explicit Counter(World& parent) : branch(parent.branch("counter")) {
@@ -112,7 +155,39 @@ TEST_F(BranchTest, AConnectionChangesThreadsInMidStreamAndStillCounts) {
   EXPECT_EQ(counter.counts.value().connections, 1);
 }
 
-TEST_F(BranchTest, SoItDoesInTheSimulator) {
+TEST_F(BranchTest, AConnectionGoesBackAndForthBetweenBranches) {
+  const auto server_world = SocketWorld::create(cluster.config, server_id).value();
+  Juggler server(*server_world);
+  std::jthread serving([&] { server_world->run(server); });
+  const auto world = SocketWorld::create(cluster.config, std::nullopt).value();
+  Echo parent(*world);
+  Counter counter(*world);
+  EXPECT_TRUE(run_until(*world, parent, [&] { return counter.heard.size() == count; }));
+  server_world->stop();
+  serving.join();
+  EXPECT_EQ(counter.heard, all_numbers());
+  EXPECT_GT(server.moves, 3);
+  EXPECT_LE(server.echoed, 500);
+}
+
+TEST_F(BranchTest, ItGoesBackAndForthInTheSimulator) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    SimLoop loop(seed);
+    SimNetwork network(loop, cluster.config);
+    Juggler server(network.start(server_id));
+    network.world(server_id).run(server);
+    SimWorld& world = network.start(network.add_client());
+    Echo parent(world);
+    world.run(parent);
+    const Counter counter(world);
+    loop.run_until([&] { return counter.heard.size() == count; });
+    EXPECT_EQ(counter.heard, all_numbers());
+    EXPECT_GT(server.moves, 3);
+    EXPECT_LE(server.echoed, 500);
+  }
+}
+
+TEST_F(BranchTest, AConnectionChangesThreadsInTheSimulator) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     SimLoop loop(seed);
     SimNetwork network(loop, cluster.config);

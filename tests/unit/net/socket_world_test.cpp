@@ -172,6 +172,29 @@ TEST_F(SocketWorldTest, StepsOncePerBatchOfMessages) {
   EXPECT_LT(server.steps, 1000);
 }
 
+TEST_F(SocketWorldTest, AClientThatIsTurnedAwayForLongDialsLessOften) {
+  Client client(config);
+  {
+    asio::io_context io;
+    Tcp::acceptor door =
+        listen_at(io, {asio::ip::address_v4::loopback(), config.node(server_id).port}).value();
+    door.non_blocking(true);
+    int dials = 0;
+    const auto turn_away = [&] {
+      ErrorCode none;
+      door.accept(none);
+      dials += none ? 0 : 1;
+      return false;
+    };
+    run_until(*client.world, client, turn_away, 4s);
+    ASSERT_GT(std::exchange(dials, 0), 0);
+    run_until(*client.world, client, turn_away, 1s);
+    EXPECT_LE(dials, 7);
+  }
+  const EchoServer server(config);
+  EXPECT_TRUE(client.connect());
+}
+
 TEST_F(SocketWorldTest, DialsUntilTheNodeIsThereAndAgainAfterItRestarts) {
   Client client(config);
   EXPECT_FALSE(run_until(*client.world, client, [&] { return client.opens > 0; }, 100ms));

@@ -1,12 +1,13 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <ranges>
 
+#include "log/damaged_volumes.h"
 #include "records/dump_blobs.h"
 #include "support/fake_log.h"
 #include "verify/dump_parts.h"
+#include "verify/loss_audit.h"
 #include "verify/sample_check.h"
 
 namespace pluck {
@@ -408,7 +409,37 @@ TEST_F(DumpTest, AListTellsOfLostSamplesInADumpOfAnySize) {
   for (uint32_t link = 0; link < detector.links(); ++link) {
     large.missing.push_back({LinkId{link}, rest});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tells_of_the_loss(large)) << "bug 1455: it is not checked", "bug 1455");
+  large.is_suspect = true;
+  EXPECT_TRUE(tells_of_the_loss(large));
+}
+
+TEST_F(DumpTest, TheAuditNamesOnlyTheDumpsThatNeedALostBlob) {
+  const std::vector<ManifestRef> heads = write_dump(100, 10).dump->manifests;
+  for (const auto& [number, window] : {std::pair(1, samples(0, 30)), {2, samples(25, 100)}}) {
+    const DumpSaved entry{.accepted = dump(number, window),
+                          .volume = first_dump_volume,
+                          .run = {{settings}, PageNumber{1}},
+                          .manifests = heads};
+    write({.events = {{run, {}, entry}}, .accepted = {entry.accepted}, .saved = {saved(number)}});
+  }
+  const auto named_without = [&](const BlobId& blob) {
+    blobs.lost = {blob};
+    LossAudit audit(blobs, head_message());
+    while (!audit.poll(UINT64_MAX) && blobs.serve()) {
+    }
+    EXPECT_TRUE(audit.poll(UINT64_MAX) && audit.is_conclusive());
+    EXPECT_FALSE(audit.findings().packs.empty());
+    const auto& records = audit.findings().records;
+    return records.empty() ? RangeSet<uint64_t>() : numbers_in(records.begin()->second, run);
+  };
+  const auto pack_at = [&](int64_t sample) {
+    const auto is_it = [&](const auto& blob) { return blob.second.range == samples(sample, sample + 10); };
+    return std::ranges::find_if(needed_for, is_it)->first;
+  };
+  EXPECT_EQ(named_without(pack_at(0)), (RangeSet<uint64_t>{{{1, 2}}}));
+  EXPECT_EQ(named_without(pack_at(20)), (RangeSet<uint64_t>{{{1, 3}}}));
+  EXPECT_EQ(named_without(pack_at(90)), (RangeSet<uint64_t>{{{2, 3}}}));
+  EXPECT_EQ(named_without(heads.front().blob.id), RangeSet<uint64_t>()) << "it has a twin";
 }
 
 TEST_F(DumpTest, ADumpIsFoundWithoutThePageThatAcceptedItWhereverItHasGot) {

@@ -185,7 +185,7 @@ TEST(Identity, AFolderThatHasLostItsStampIsKnownByItsNewestPage) {
     SimulatedStorage storage("ab");
     const PageHeader header{.state = {.lineage = lineage_of(era)}};
     storage.await<BlobRef>([&](BlobStore& store, auto done) {
-      store.put(page_at(1, 1), {encode(header, newest_version)}, done);
+      store.put(page_at(1, 1), {encode(header, header.format)}, done);
     });
     storage.restart(0, [](SimDisk& disk) {
       std::erase_if(disk.files, [](const auto& file) { return file.first.starts_with("stamp"); });
@@ -257,7 +257,9 @@ TEST(BlankFolder, HasTheLeaderWriteOneMorePage) {
   SimulatedStorage storage;
   BlobStore& leader = *storage.leader->blobs;
   const auto write_page = [&](uint64_t number) {
-    leader.put_page(page_at(1, number), {Bytes::copy_of("page")}, [](BlobRef) {}, [](bool) {});
+    leader.put_page(
+        page_at(1, number), {Bytes::copy_of("page")}, checksum(Bytes::copy_of("page").view()), [](BlobRef) {},
+        [](bool) {});
     storage.loop.run_for(1s);
   };
   write_page(1);

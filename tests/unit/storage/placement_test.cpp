@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "blob/leaders_blob_store.h"
 #include "blob/storage_layout.h"
 #include "simulated_storage.h"
 
@@ -228,6 +229,43 @@ TEST_F(Placement, AMuchFullerNodeIsSparedEvenIfItIsLocal) {
   storage.disks[0].files["something else"].bytes.resize(68U << 20);
   storage.loop.run_for(2s);
   EXPECT_EQ(write(100)[0], 0);
+}
+
+TEST_F(Placement, AMuchEmptierNodeIsFilledEvenIfItIsFarAway) {
+  const uint32_t far = *partners.begin();
+  storage.network.set_delay(storage.id(far), 5ms);
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.disks[node].conditions.capacity = 1U << 30;
+  }
+  storage.loop.run_for(5s);
+  EXPECT_EQ(write(100)[far], 0);
+  storage.disks[far].conditions.capacity *= 8;
+  storage.loop.run_for(2s);
+  EXPECT_GT(write(100)[far], 50);
+}
+
+TEST_F(Placement, EachOfAStreamOfLargePagesPassesTheLeadersPortOnce) {
+  constexpr size_t size = 100U << 10;
+  const Node& leader = storage.config.nodes_of(Role::trigger)[1];
+  SimWorld& life = storage.network.start(leader.id);
+  storage.client =
+      std::make_unique<StorageClient>(life, make_leaders_blob_store(life, storage.config, leader));
+  storage.loop.run_for(1s);
+  spacing = 7ms;
+  write(10, page_at(1, 1), size);
+  storage.loop.run_for(100ms);
+  int passed = 0;
+  storage.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    if (messages.front().payload.size() >= size) {
+      passed +=
+          (storage.config.node(from).host == leader.host) != (storage.config.node(to).host == leader.host);
+    }
+  };
+  write(60, page_at(1, 2), size);
+  storage.loop.run_for(100ms);
+  storage.network.tap = nullptr;
+  EXPECT_EQ(passed, 60);
+  EXPECT_EQ(storage.total("stored_blobs"), 3 * 70);
 }
 
 TEST_F(Placement, FurtherNodesStandInUntilThePartnersAreBack) {

@@ -119,7 +119,7 @@ class SimulatedStorage {
     });
     // A folder that has lost its stamp is known by this.
     const Bytes header =
-        encode(PageHeader{.state = {.lineage = leader->orders.value().lineage}}, newest_version);
+        encode(PageHeader{.state = {.lineage = leader->orders.value().lineage}}, stored_version);
     if (label.kind != BlobKind::pack && size > header.size()) {
       std::ranges::copy(header.view(), bytes.data());
     }

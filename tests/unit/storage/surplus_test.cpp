@@ -54,7 +54,9 @@ TEST_F(Surplus, LeavesPartnersThatWatchEachOther) {
   EXPECT_EQ(packs_on(2), 0);
   EXPECT_EQ(total("restored_blobs_total"), packs);
   restart(0, &SimDisk::wipe);
-  leader->blobs->put_page(page_at(1, 1), {Bytes::copy_of("page")}, [](BlobRef) {}, [](bool) {});
+  leader->blobs->put_page(
+      page_at(1, 1), {Bytes::copy_of("page")}, checksum(Bytes::copy_of("page").view()), [](BlobRef) {},
+      [](bool) {});
   loop.run_for(1s);
   next_orders().as_of = {Epoch{1}, PageNumber{9}};
   loop.run_for(1min);

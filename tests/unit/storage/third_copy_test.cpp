@@ -50,7 +50,7 @@ struct WitnessedPage {
     std::ranges::fill(bytes.span(), std::byte{7});
     page.bytes = bytes.share();
     storage.client->blobs->put_page(
-        page_at(1, 1), {page.bytes},
+        page_at(1, 1), {page.bytes}, checksum(page.bytes.view()),
         [this, &storage](BlobRef ref) {
           page.ref = ref;
           on_two = storage.loop.elapsed();
@@ -79,6 +79,58 @@ TEST(ThirdCopy, OfASmallPageLeavesWithTheFirstTwo) {
     ASSERT_GE(put.on_three, put.on_two);
     ASSERT_LT(put.on_three - put.on_two, 100ms);
     EXPECT_EQ(put.on_three - put.on_two < 10ms, is_early) << size;
+  }
+}
+
+/// Counts the pages' bytes that the writer itself sends.
+struct LargePages {
+  static constexpr size_t size = 100U << 10;
+
+  LargePages() {
+    storage.network.tap = [this](NodeId from, NodeId /*to*/, std::vector<Message>& messages) {
+      const bool is_writer = from.value >= storage.config.nodes.size();
+      sent += is_writer && messages.front().payload.size() >= size ? 1 : 0;
+      if (!is_writer && messages.front().payload.size() >= size) {
+        on_the_way(messages);
+      }
+    };
+  }
+  /// Returns how many copies the writer has sent.
+  size_t put(size_t count) {
+    for (; count > 0; --count) {
+      storage.put(page_at(1, storage.blobs.size() + 1), size);
+      storage.loop.run_for(7ms);
+    }
+    storage.loop.run_for(600ms);
+    EXPECT_TRUE(all_have_three_copies(storage));
+    EXPECT_EQ(storage.total("restored_blobs_total"), 0);
+    return std::exchange(sent, 0);
+  }
+
+  SimulatedStorage storage;
+  std::function<void(std::vector<Message>&)> on_the_way = [](std::vector<Message>& /*messages*/) {};
+  size_t sent = 0;
+};
+
+TEST(ThirdCopy, OfAStreamOfLargePagesComesFromAHolder) {
+  LargePages pages;
+  EXPECT_EQ(pages.put(7), 3 * 7);
+  EXPECT_EQ(pages.put(20), 2 * 20);
+}
+
+TEST(ThirdCopy, ComesFromTheWriterForAWhileIfTheHoldersBytesAreLostOrWrong) {
+  for (const bool is_lost : {true, false}) {
+    LargePages pages;
+    pages.put(10);
+    const auto sound = std::exchange(pages.on_the_way, [&](std::vector<Message>& messages) {
+      messages.front().payload = Bytes::copy_of("another page");
+      messages.resize(is_lost ? 0 : 1);
+    });
+    EXPECT_EQ(pages.put(5), 3 * 5);
+    pages.on_the_way = sound;
+    EXPECT_EQ(pages.put(5), 3 * 5);
+    pages.storage.loop.run_for(10s);
+    EXPECT_EQ(pages.put(5), 2 * 5);
   }
 }
 

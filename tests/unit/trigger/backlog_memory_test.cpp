@@ -3,7 +3,7 @@
 
 #include "support/heap_growth.h"
 #include "trigger/model/demand.h"
-#include "trigger/model/trigger_table.h"
+#include "trigger/model/unsaved.h"
 #include "trigger/shard/planning/planner.h"
 
 namespace pluck {
@@ -16,14 +16,25 @@ TriggerId nth_trigger(int64_t number) {
   return trigger_id(RunNumber{1}, number + 1);
 }
 
+FetchBatch::Row nth_row(int64_t number, SampleRange samples) {
+  return {.id = nth_trigger(number),
+          .samples = samples,
+          .all_modules = 1,
+          .place = static_cast<uint8_t>(number % RowSet::capacity),
+          .fetch = FetchNumber{static_cast<uint64_t>(number / RowSet::capacity)}};
+}
+
 TEST(AfterABacklog, TheTriggerTableIsSmall) {
-  TriggerTable table;
+  UnsavedTriggers table;
+  TriggerBatchMaker maker;
   const HeapGrowth growth;
   for (int64_t number = 0; number < backlog; ++number) {
-    table.add(nth_trigger(number));
+    maker.add({.id = nth_trigger(number)});
+    table.add(maker.finish({}, false));
   }
   for (int64_t number = 0; number < backlog; ++number) {
-    table.erase(nth_trigger(number));
+    const UnsavedTriggers::Found row = table.find(nth_trigger(number));
+    table.erase(*row.entry, row.set());
   }
   EXPECT_LT(growth.bytes(), most_kept_bytes);
 }
@@ -79,13 +90,13 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
     FetchBatch& batch = number % 100 == 0 ? input.batches.emplace_back() : input.batches.back();
     const SampleIndex begin{20 * number};
     batch.modules.emplace_back(0);
-    batch.end_row({nth_trigger(number), {begin, begin + 10}, 1});
+    batch.end_row(nth_row(number, {begin, begin + 10}));
   }
   size_t records = 0;
   std::vector<TaskNumber> deferred;
   for (int round = 0; round < 8; ++round) {
     planner.run(input, output);
-    records += output.pieces.pieces.size();
+    records += output.pieces.final_pieces();
     input = {.now = input.now + 20s, .has_room = std::vector<ByClass<bool>>(1)};
     for (const TaskNumber task : std::exchange(deferred, {})) {
       input.progress.push_back({task});
@@ -112,12 +123,12 @@ TEST(AfterABacklog, ARowThatStillWaitsKeepsLittleOfItsBatch) {
   for (int64_t number = 0; number < backlog; ++number) {
     FetchBatch& batch = number % 1000 == 0 ? input.batches.emplace_back() : input.batches.back();
     batch.modules.emplace_back(number % 1000 == 500 ? 0 : 1);
-    batch.end_row({nth_trigger(number), {SampleIndex{0}, SampleIndex{10}}, 1});
+    batch.end_row(nth_row(number, {SampleIndex{0}, SampleIndex{10}}));
   }
   size_t records = 0;
   for (int round = 0; round < 4; ++round) {
     planner.run(input, output);
-    records += output.pieces.pieces.size();
+    records += output.pieces.final_pieces();
     input = {.now = input.now + 1s, .has_room = std::vector<ByClass<bool>>(1)};
     for (const Order& order : output.orders) {
       input.progress.push_back({.task = order.task, .awaited = {.modules = {ModuleId{0}}}});

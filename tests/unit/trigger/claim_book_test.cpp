@@ -7,6 +7,7 @@
 #include <set>
 
 #include "readout/keep_assembler.h"
+#include "support/made_rows.h"
 #include "support/sim_config.h"
 
 namespace pluck {
@@ -19,11 +20,8 @@ class ClaimBookTest : public testing::Test {
  protected:
   void claim(int64_t frame, int64_t frames, uint32_t module) {
     const SampleIndex begin{frame * frame_samples};
-    TriggerPart& trigger = unsaved_.emplace_back();
-    trigger.id = ++last_;
-    trigger.samples = {begin, begin + frames * frame_samples};
-    trigger.modules.emplace_back(module);
-    book_.claim(trigger);
+    book_.claim(
+        unsaved_.emplace_back(one_row(++last_, {begin, begin + frames * frame_samples}, {ModuleId{module}})));
   }
 
   void release(size_t place) {
@@ -34,8 +32,8 @@ class ClaimBookTest : public testing::Test {
 
   Frames needed() const {
     std::array<std::vector<SampleRange>, modules> ranges;
-    for (const TriggerPart& trigger : unsaved_) {
-      ranges[trigger.modules.front().value].push_back(trigger.samples);
+    for (const Rows& rows : unsaved_) {
+      ranges[rows.front().modules.front().value].push_back(rows.front().samples);
     }
     return {union_of(ranges[0]), union_of(ranges[1])};
   }
@@ -92,7 +90,7 @@ class ClaimBookTest : public testing::Test {
                  .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
   std::vector<uint32_t> readouts_{0};
   ClaimBook book_{config_, readouts_, Epoch{2}};
-  std::vector<TriggerPart> unsaved_;
+  std::vector<Rows> unsaved_;
   TriggerId last_;
   KeepAssembler assembler_;
   /// What an earlier leader has left.
@@ -152,7 +150,7 @@ TEST_F(ClaimBookTest, ALateWindowIsClaimedOnlyIfItStaysUnsavedAndNoKeepSpeaksFor
   EXPECT_EQ(in_force_.through, before);
 
   while (unsaved_.size() > 2049) {
-    release(2048 + (unsaved_[2048].id == before + 50 ? 1 : 0));
+    release(2048 + (unsaved_[2048].front().id == before + 50 ? 1 : 0));
   }
   EXPECT_EQ(exchange(100ms), 0);
   EXPECT_EQ(in_force_.through, before + 49);
@@ -182,6 +180,43 @@ TEST_F(ClaimBookTest, NoWindowIsPutOffThatItsRingsMayLoseSoon) {
   claim(900'000, 1, 0);
   exchange(5ms);
   EXPECT_EQ(in_force(), needed());
+}
+
+TEST_F(ClaimBookTest, AWindowThatIsPutOffForLongestOutlastsATakeoverOfTwoSeconds) {
+  begin_heavy_load();
+  const int64_t spare = config_.detector.frames_in(PutOffClaims::longest_delay + 2s);
+  claim(845'000 + spare - 2, 1, 0);
+  EXPECT_EQ(exchange(5ms), 1);
+  claim(845'000 + spare + 1, 1, 0);
+  EXPECT_EQ(exchange(5ms), 0);
+}
+
+TEST_F(ClaimBookTest, EachRowOfABatchIsClaimedInItsOwnWayAndLeavesByItself) {
+  begin_heavy_load();
+  const TriggerId before = last_;
+  const ModuleList module{ModuleId{0}};
+  TriggerBatchMaker maker;
+  for (const int64_t frame : {996'000, 900'000, 850'000, 901'000, 997'000}) {
+    maker.add({.id = ++last_, .samples = frames(frame, frame + 1), .modules = module});
+  }
+  const Rows rows = maker.finish({}, false);
+  book_.claim(rows);
+  exchange(5ms);
+  EXPECT_EQ(in_force()[0], (SampleSet{{frames(850'000, 850'001), frames(995'000, 997'001)}}));
+  EXPECT_EQ(in_force_.through, before + 1);
+
+  book_.release(rows & RowSet::below(3));
+  exchange(5ms);
+  EXPECT_EQ(in_force()[0], SampleSet{{frames(995'000, 997'001)}});
+  EXPECT_EQ(in_force_.through, before + 3);
+
+  book_.set_recent(frames(900'000, 907'000));  // The clock has gone back.
+  exchange();
+  EXPECT_EQ(in_force()[0], (SampleSet{{frames(901'000, 901'001), frames(997'000, 997'001)}}));
+  book_.release(rows & (rows.set() - RowSet::below(3)));
+  exchange();
+  EXPECT_TRUE(in_force()[0].empty());
+  EXPECT_EQ(book_.windows(), 2048);
 }
 
 TEST_F(ClaimBookTest, ScatteredChangesCostNoMoreForALargerBacklogAndStillComeIntoForce) {
@@ -231,7 +266,7 @@ TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
   TriggerId last;
   const auto claim = [&](int64_t frame, uint32_t module) {
     const SampleIndex begin{frame * frame_samples};
-    const TriggerPart part{++last, {begin, begin + frame_samples}, {ModuleId{module}}};
+    const Rows part = one_row(++last, {begin, begin + frame_samples}, {ModuleId{module}});
     book.claim(part);
     return part;
   };

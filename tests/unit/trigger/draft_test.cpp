@@ -7,6 +7,8 @@
 #include <map>
 #include <ranges>
 
+#include "support/made_rows.h"
+
 namespace pluck {
 namespace {
 
@@ -34,10 +36,12 @@ SharedLinks any_links() {
   return std::make_shared<const RangeSet<LinkId>>(some);
 }
 
-/// Fetches with random gaps, and what they have found between them.
-class Fetches {
+/// One row's fetches with random gaps, and what they have found between them.
+class RowFetches {
  public:
-  void join_to(Draft& draft, Samples wanted) {
+  explicit RowFetches(uint32_t place) : place_(place) {}
+
+  Findings fetch(Samples wanted) {
     const int gaps_in_ten = *rc::gen::element(0, 1, 5, 10);
     const PackRef pack{.blob = {.size = static_cast<uint32_t>(contents_.size())}};
     Samples& found = contents_.emplace_back();
@@ -54,16 +58,9 @@ class Fetches {
         known = known == GapReason::readout_unreachable ? reason : known;
       }
     }
-    draft.join({{hold(std::make_shared<const std::vector<PackRef>>(1, pack)), 1}}, missing);
-  }
-
-  /// As often as nodes come back.
-  void join_returned_links_to(Draft& draft) {
-    for (int left = *rc::gen::element(0, 1, 2); left > 0; --left) {
-      draft.awaits = Draft::Awaits::returned_links;
-      draft.links = any_links();
-      join_to(draft, samples_of(*draft.links));
-    }
+    Findings pieces{{{std::make_shared<const std::vector<PackRef>>(1, pack), 1, 1, RowSet::only(place_)}}};
+    pieces.add_gaps(place_, missing);
+    return pieces;
   }
 
   size_t count() const { return contents_.size(); }
@@ -78,14 +75,15 @@ class Fetches {
   /// The draft has the packs of just the fetches from `first` on, and one gap for each sample that none
   /// found.
   void check(const Draft& draft, size_t first) const {
+    Findings own = draft.found.copy(RowSet::only(place_));
     std::vector<size_t> named;
-    for (const ListedPacks& listed : draft.packs) {
-      named.push_back(listed.list->packs->front().blob.size);
+    for (const PackUse& use : own.uses) {
+      named.push_back(use.list->front().blob.size);
     }
     std::ranges::sort(named);
     RC_ASSERT(std::ranges::equal(named, std::views::iota(first, count())));
     Samples missing;
-    for (const Gap& gap : draft.missing) {
+    for (const Gap& gap : own.take_gaps(place_)) {
       for (SampleIndex sample = gap.range.begin; sample < gap.range.end; ++sample) {
         const size_t bit = gap.link.value * samples + sample.value;
         RC_ASSERT(!missing.test(bit) && gap.reason == reasons_.at(bit));
@@ -97,30 +95,49 @@ class Fetches {
   }
 
  private:
+  uint32_t place_;
   std::vector<Samples> contents_;  ///< By a pack's size, which serves as its name.
   std::map<size_t, GapReason> reasons_;
 };
 
 RC_GTEST_PROP(Draft, LacksJustWhatNoFetchGotAndKeepsDoubtedPacksOnlyForWhatTheyAloneHave, ()) {
-  Draft draft;
-  Fetches fetches;
+  Draft draft{rows_on({{}, {}, {}})};
+  std::array rows{RowFetches(0), RowFetches(1), RowFetches(2)};
+  const auto join = [&](Samples wanted) {
+    Findings pieces;
+    for (RowFetches& row : rows) {
+      pieces.add(row.fetch(wanted));
+    }
+    draft.join(std::move(pieces));
+  };
+  const auto join_as_often_as_nodes_come_back = [&] {
+    for (int left = *rc::gen::element(0, 1, 2); left > 0; --left) {
+      draft.awaits = Draft::Awaits::returned_links;
+      draft.links = any_links();
+      join(samples_of(*draft.links));
+    }
+  };
   const Samples in_interim_record = samples_of(*any_links());
-  fetches.join_to(draft, in_interim_record);
-  fetches.join_to(draft, ~in_interim_record);
-  fetches.check(draft, 0);
-  fetches.join_returned_links_to(draft);
-  fetches.check(draft, 0);
+  join(in_interim_record);
+  join(~in_interim_record);
+  std::ranges::for_each(rows, [&](const RowFetches& row) { row.check(draft, 0); });
+  join_as_often_as_nodes_come_back();
+  std::ranges::for_each(rows, [&](const RowFetches& row) { row.check(draft, 0); });
 
-  const size_t doubted = fetches.count();
+  const size_t doubted = rows[0].count();
   draft.awaits = Draft::Awaits::second_fetch;
   draft.begin_again();
   RC_ASSERT(draft.links == nullptr);
-  fetches.join_to(draft, Samples().set());
-  fetches.join_returned_links_to(draft);
+  join(Samples().set());
+  join_as_often_as_nodes_come_back();
+  Draft middle = draft.take(RowSet::only(1));
+  middle.end_second_fetch();
   draft.end_second_fetch();
-  const bool second_has_all = (fetches.found(0, doubted) & ~fetches.found(doubted, fetches.count())).none();
-  RC_TAG(second_has_all);
-  fetches.check(draft, second_has_all ? doubted : 0);
+  for (const RowFetches& row : rows) {
+    const bool second_has_all = (row.found(0, doubted) & ~row.found(doubted, row.count())).none();
+    RC_TAG(second_has_all);
+    row.check(&row == &rows[1] ? middle : draft, second_has_all ? doubted : 0);
+  }
 }
 
 }  // namespace

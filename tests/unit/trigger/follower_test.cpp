@@ -42,7 +42,7 @@ TEST_F(FollowerTest, ALedgerThatIsFarBehindIsKeptIfAFreshOneTakesMorePages) {
   EXPECT_LT(catch_up(), accepted_);
   Ledger ledger = follower_.take_ledger();
   for (uint64_t number = 1; number <= accepted_; ++number) {
-    ASSERT_NE(ledger.unsaved.find(trigger_id(FakeLog::run, number)), nullptr);
+    ASSERT_TRUE(ledger.unsaved.find(trigger_id(FakeLog::run, number)));
   }
 }
 
@@ -71,7 +71,7 @@ TEST_F(FollowerTest, PagesAndHolesCountInTheirOrderHoweverTheWorkersFinish) {
   EXPECT_GT(most_at_once, 4);
   Ledger ledger = follower_.take_ledger();
   EXPECT_TRUE(ledger.has_holes);
-  ASSERT_NE(ledger.unsaved.first(), nullptr);
+  ASSERT_TRUE(ledger.unsaved.first());
   EXPECT_EQ(ledger.unsaved.first()->id, trigger_id(FakeLog::run, accepted_));
 }
 

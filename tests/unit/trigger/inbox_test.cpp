@@ -33,14 +33,20 @@ class Inboxes : public testing::Test {
   }
 
   /// Like the Judge it takes only some rows in a turn.
-  uint32_t judge(const Batch& batch, Batch::Part part, Inbox::Backlog /*backlog*/) {
-    const uint32_t end = std::min(part.end, part.begin + 100);
-    for (uint32_t row = part.begin; row < end; ++row) {
-      EXPECT_EQ(row_of(batch, row).modules, select_modules(numbered(batch.tags[row]), *settings, 0).value());
-      judged[part.session].push_back(batch.tags[row]);
-      budget.spend(40);
+  void judge(const SharedBatch& batch, std::span<Inbox::Offer> offers) {
+    offered.push_back(offers.size());
+    for (auto& [part, backlog, work] : offers) {
+      EXPECT_FALSE(held.contains(part.session));
+      for (const uint32_t end = std::min(part.end, part.begin + 100); part.begin < end; ++part.begin) {
+        const uint64_t tag = batch->tags[part.begin];
+        EXPECT_EQ(row_of(*batch, part.begin).modules, select_modules(numbered(tag), *settings, 0).value());
+        judged[part.session].push_back(tag);
+        budget.spend(40);
+      }
     }
-    return end;
+  }
+  SharedBatch no_rows() const {
+    return std::make_shared<const Batch>(Batch{.settings = settings, .parts = {{one}}});
   }
 
   bool step() {
@@ -58,6 +64,7 @@ class Inboxes : public testing::Test {
   std::shared_ptr<const RunSettings> settings = settings_with_seed(1);
   std::set<Peer> held;
   std::map<Peer, std::vector<uint64_t>> judged;
+  std::vector<size_t> offered;  ///< How many sessions each turn had.
   Inbox inbox{
       lines,
       intake_config,
@@ -74,6 +81,32 @@ TEST_F(Inboxes, AHugeSenderDoesNotDelayTheRestOfItsBatch) {
   EXPECT_TRUE(step());
   EXPECT_THAT(judged[other], ElementsAre(0));
   EXPECT_LE(judged[one].size(), 300);
+}
+
+TEST_F(Inboxes, BatchesStayWholeUnderABacklogThatTheSessionsShare) {
+  for (uint64_t number = 0; number < 70; ++number) {
+    const auto part = [&](uint64_t step) {
+      return std::pair(Peer{(number + step) % 7}, submit_of(0, 1 + (number * 5 + step) % 9));
+    };
+    add_batch({part(0), part(1), part(3)});
+    lines.time += 1ms;
+  }
+  drain();
+  EXPECT_EQ(offered, std::vector<size_t>(70, 3));
+}
+
+TEST_F(Inboxes, ASessionThatAsksForMoreGetsNoMoreByBeingInTheSameBatches) {
+  for (int count = 0; count < 400; ++count) {
+    add_batch({{one, submit_of(0, 50)}, {other, submit_of(0, 10)}});
+    lines.time += 1ms;
+  }
+  while (judged[other].size() < 3000) {
+    step();
+  }
+  EXPECT_NEAR(judged[one].size(), judged[other].size(), 600);
+  add_batch({{Peer{3}, submit_of(0, 1)}});
+  step();
+  EXPECT_THAT(judged[Peer{3}], ElementsAre(0));
 }
 
 TEST_F(Inboxes, RowsThatANewRunOvertakesAreSelectedAgainInTheirOrder) {
@@ -104,7 +137,7 @@ TEST_F(Inboxes, ALaggardHoldsUpNobodyAndLetsGoOfTheBatch) {
 
 TEST_F(Inboxes, ABacklogWithThePorterCountsThoughNothingWaitsHere) {
   const auto add = [&](std::optional<Duration> next_waited) {
-    inbox.add({BatchMaker(settings, intake_config, 0, 0).finish(), {one}, 400ms, next_waited});
+    inbox.add({no_rows(), {one}, 400ms, next_waited});
     inbox.review(lines.time, false);
     EXPECT_EQ(inbox.backlog_of(one).delay, 400ms);
     drain();
@@ -117,7 +150,7 @@ TEST_F(Inboxes, ABacklogWithThePorterCountsThoughNothingWaitsHere) {
 
 TEST_F(Inboxes, ASessionThatCrowdsItsPorterCrowdsOnceTheLeaderHasHadTimeToCatchUp) {
   const auto add = [&](bool crowds) {
-    inbox.add({BatchMaker(settings, intake_config, 0, 0).finish(), {one}, 0ms, 0ms, crowds});
+    inbox.add({no_rows(), {one}, 0ms, 0ms, crowds});
     drain();
   };
   for (const bool is_held_up : {false, true}) {

@@ -36,7 +36,7 @@ inline Message submit_of(uint64_t first_tag, size_t count, const Selector& selec
 }
 
 /// Notes what is done to its connections.
-class Lines final : public World {
+class Lines : public World {
  public:
   Instant now() const override { return time; }
   DetectorTime clock() const override { return {}; }

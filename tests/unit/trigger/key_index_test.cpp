@@ -55,6 +55,43 @@ TEST(KeyIndex, TellsNewDecisionsFromThoseWhoseEntriesAreGone) {
   EXPECT_TRUE(keys.rules_out(DecisionId::of(other)));
 }
 
+TEST(KeyIndex, TellsDecisionsWithOneTraceApart) {
+  const auto twin = [](uint64_t number) { return DecisionId{decision.t, {5, number}}; };
+  for (const uint64_t given_up : {1, 2}) {
+    KeyIndex keys;
+    EXPECT_TRUE(keys.add_if_surely_new(twin(1), TriggerId{1}, 0));
+    EXPECT_FALSE(keys.add_if_surely_new(twin(2), TriggerId{2}, 0));
+    EXPECT_EQ(keys.find(twin(2)), nullptr);
+    EXPECT_TRUE(keys.rules_out(twin(2)));
+    keys.add(twin(2), TriggerId{2}, 0);
+
+    const uint64_t other = 3 - given_up;
+    keys.give_up(twin(given_up));
+    EXPECT_EQ(keys.find(twin(given_up)), nullptr);
+    EXPECT_FALSE(keys.rules_out(twin(given_up)));
+    keys.mark_saved(twin(other), false);
+    ASSERT_NE(keys.find(twin(other)), nullptr);
+    EXPECT_EQ(keys.find(twin(other))->trigger, TriggerId{other});
+    EXPECT_EQ(keys.find(twin(other))->incomplete, 1);
+  }
+}
+
+TEST(KeyIndex, TakesNothingForNewThatItHasHadOrDoubts) {
+  KeyIndex keys;
+  const DecisionId id = DecisionId::of(decision);
+  const DecisionId later{id.t, {1, 1}};
+  EXPECT_TRUE(keys.add_if_surely_new(id, TriggerId{7}, 0));
+  keys.mark_saved(id, true);
+  keys.forget(decision.t + 4s, 12s);
+  EXPECT_FALSE(keys.add_if_surely_new(id, TriggerId{8}, 0));
+  EXPECT_TRUE(keys.add_if_surely_new(later, TriggerId{8}, 0));
+  EXPECT_EQ(keys.find(id), nullptr);
+  EXPECT_EQ(keys.find(later)->trigger, TriggerId{8});
+  keys.mark_saved(later, true);
+  keys.forget(decision.t + 20s, 12s);
+  EXPECT_FALSE(keys.add_if_surely_new(id, TriggerId{9}, 0));
+}
+
 TEST(KeyIndex, AgesEntriesAsFastAsTheyCome) {
   constexpr Duration step = 40ms;
   constexpr uint64_t per_step = 160'000;

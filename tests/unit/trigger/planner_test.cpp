@@ -2,27 +2,35 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "core/limit.h"
+#include "trigger/model/findings.h"
 
 namespace pluck {
 namespace {
 
-/// A piece, with all that it has in its PieceBatch.
+/// One row's piece, with all that it has in its PieceBatch.
 struct Record {
   TriggerId id;
-  std::vector<ListPrefix> lists;
+  std::vector<PackUse> lists;
   std::vector<Gap> missing;
   SharedLinks awaited;
 };
 
 std::vector<Record> records_of(const PieceBatch& batch) {
   std::vector<Record> records;
-  auto prefix = batch.prefixes.begin();
-  auto lack = batch.lacks.begin();
-  for (const auto [id, prefixes, has_lack] : batch.pieces) {
-    const PieceBatch::Lack own = has_lack ? *lack++ : PieceBatch::Lack{};
-    records.push_back({id, {prefix, prefix + prefixes}, own.missing, own.awaited});
-    prefix += prefixes;
+  auto use = batch.uses.begin();
+  auto lack = batch.gaps.begin();
+  for (const auto& [fetch, rows, awaited, uses, gaps] : batch.pieces) {
+    const Findings all{{use, use + uses}, {lack, lack + gaps}};
+    use += uses;
+    lack += gaps;
+    for (const uint32_t place : rows) {
+      Findings own = all.copy(RowSet::only(place));
+      records.push_back(
+          {TriggerId{fetch.value * RowSet::capacity + place}, own.uses, own.take_gaps(place), awaited});
+    }
   }
   return records;
 }
@@ -46,7 +54,12 @@ class PlannerTest : public testing::Test {
       batches.push_back({terms});
     }
     std::ranges::copy(modules, std::back_inserter(batches.back().modules));
-    batches.back().end_row({++last_, samples, static_cast<uint16_t>(modules.size())});
+    ++last_;
+    batches.back().end_row({.id = last_,
+                            .samples = samples,
+                            .all_modules = static_cast<uint16_t>(modules.size()),
+                            .place = static_cast<uint8_t>(last_.value % RowSet::capacity),
+                            .fetch = FetchNumber{last_.value / RowSet::capacity}});
     return last_;
   }
   /// For a window that ends now.
@@ -189,7 +202,7 @@ TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(records_.size(), 1);
   EXPECT_EQ(records_[0].id, held);
-  EXPECT_EQ(records_[0].lists.at(0).packs, 3);
+  EXPECT_EQ(records_[0].lists.at(0).count, 3);
 }
 
 TEST_F(PlannerTest, RowsThatOutlastTheirBatchStillWaitForEachOfTheirJobs) {
@@ -252,7 +265,11 @@ TEST_F(PlannerTest, OnlyLongWindowsWithMuchCompanyGetListsOfTheirOwn) {
     }
     run(1s);
     EXPECT_EQ(records_.size(), triggers);
-    return output_.pieces.lists.size() - orders.size();
+    std::set<PackList> lists;
+    for (const PackUse& use : output_.pieces.uses) {
+      lists.insert(use.list);
+    }
+    return lists.size() - orders.size();
   };
   EXPECT_EQ(lists_for(3), 0);
   EXPECT_EQ(lists_for(100), 2);
@@ -345,7 +362,7 @@ TEST_P(PlannedWindows, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierO
   defer(orders[0], link(2));
   const std::vector<Record> records = run_while_silent(link(2));
   ASSERT_EQ(records.size(), 1);
-  EXPECT_EQ(records[0].lists.at(0).packs, 2);
+  EXPECT_EQ(records[0].lists.at(0).count, 2);
 }
 
 TEST_P(PlannedWindows, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
@@ -379,8 +396,8 @@ TEST_P(PlannedWindows, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRin
   ASSERT_EQ(records_.size(), 1);
   EXPECT_EQ(records_[0].lists.size(), are_shared() ? 1 : orders.size());
   size_t packs = 0;
-  for (const ListPrefix& list : records_[0].lists) {
-    packs += list.packs;
+  for (const PackUse& list : records_[0].lists) {
+    packs += list.count;
   }
   EXPECT_EQ(packs, orders.size() + 1);
 }
@@ -404,9 +421,9 @@ TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
   run();
   ASSERT_EQ(records_.size(), 1);
   const auto& lists = records_[0].lists;
-  EXPECT_EQ(lists.at(0).packs, 2 * jobs[ModuleId{0}]);
-  EXPECT_EQ(output_.pieces.lists.at(lists.at(0).list)->back().blob.size, 7);
-  EXPECT_EQ(lists.at(1).packs, jobs[ModuleId{2}]);
+  EXPECT_EQ(lists.at(0).count, 2 * jobs[ModuleId{0}]);
+  EXPECT_EQ(lists.at(0).list->back().blob.size, 7);
+  EXPECT_EQ(lists.at(1).count, jobs[ModuleId{2}]);
 }
 
 TEST_P(PlannedWindows, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {

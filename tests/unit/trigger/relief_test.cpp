@@ -29,7 +29,7 @@ class Reliefs : public testing::Test {
         parts.push_back({.deferred = deferred, .builder = builder, .was_late = is_late});
         late += is_late ? 1 : 0;
       }
-      relief.count_batch(group, parts, now);
+      relief.count_batch(group, JobClass::normal, parts, now);
     }
     return late;
   }
@@ -66,9 +66,31 @@ TEST_F(Reliefs, ShortStallsRelieveNobody) {
   }
 }
 
-TEST_F(Reliefs, AtMostAFifthOfAGroupIsRelieved) {
-  run_for(1s, {1, 2, 3, 4});
-  EXPECT_EQ(length_of(relief.relieved()), 2);
+TEST_F(Reliefs, AtMostTwoFifthsOfAGroupAreRelieved) {
+  run_for(1s, {1, 2, 3, 4, 5, 6});
+  EXPECT_EQ(length_of(relief.relieved()), 4);
+}
+
+TEST_F(Reliefs, APartIsSlowByTheTimesOfTheOthersInItsBatch) {
+  const auto relieves = [this](Part third, JobClass job_class = JobClass::normal) {
+    std::vector<Part> parts;
+    for (const uint32_t builder : group.builders) {
+      Part& part = parts.emplace_back(builder == 3 ? third : Part{.whole_time = 10ms});
+      part.builder = builder;
+      part.pack.blob.size = std::max<uint64_t>(part.pack.blob.size, 1000);
+    }
+    Relief fresh(builders);
+    for (int batch = 0; batch < 100; ++batch) {
+      fresh.count_batch(group, job_class, parts, now);
+    }
+    EXPECT_LE(length_of(fresh.relieved()), 1);
+    return fresh.relieved().contains(3);
+  };
+  EXPECT_TRUE(relieves({.whole_time = 25ms}));
+  EXPECT_FALSE(relieves({.whole_time = 20ms}));
+  EXPECT_FALSE(relieves({.whole_time = 25ms}, JobClass::bulk));
+  EXPECT_FALSE(relieves({.was_late = true, .lag_time = 80ms, .whole_time = 90ms})) << "its links were late";
+  EXPECT_FALSE(relieves({.pack = {.blob = {.size = 3000}}, .whole_time = 40ms})) << "it had more to do";
 }
 
 TEST_F(Reliefs, AHostWhoseReadoutNodeIsOutIsNotRelieved) {

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <vector>
+
+#include "support/made_rows.h"
 
 namespace pluck {
 namespace {
@@ -12,14 +15,24 @@ constexpr size_t most_triggers = ScatteredBacklog::most_windows / modules;
 
 class ScatteredBacklogTest : public testing::Test {
  protected:
-  bool offer(Duration late, bool is_favoured = false) {
+  /// On the modules from `first`.
+  bool offer(Duration late, bool is_favoured = false, uint32_t first = 0) {
     const TimeRange window{now_ - late - 1ms, now_ - late};
-    if (!backlog_.has_room(window, is_favoured, now_)) {
+    ModuleList own(modules);
+    std::iota(own.begin(), own.end(), ModuleId{first});
+    if (!backlog_.has_room(window, own, is_favoured, now_)) {
       return false;
     }
-    taken_.push_back(window);
-    backlog_.add(TriggerId{taken_.size()}, window, modules);
+    backlog_.add(taken_.emplace_back(one_row(TriggerId{taken_.size() + 1}, {}, own, window)));
     return true;
+  }
+
+  void stall(std::optional<size_t> module) {
+    std::vector<bool> is_stalled(modules + 1);
+    if (module) {
+      is_stalled[*module] = true;
+    }
+    backlog_.note_stalled(is_stalled);
   }
 
   void fill() {
@@ -29,8 +42,8 @@ class ScatteredBacklogTest : public testing::Test {
   }
 
   const DetectorTime now_ = detector_time(1'800'000'000'000'000'000);
-  ScatteredBacklog backlog_;
-  std::vector<TimeRange> taken_;
+  ScatteredBacklog backlog_{modules + 1};
+  std::vector<Rows> taken_;
 };
 
 TEST_F(ScatteredBacklogTest, TurnsAwayOnlyLateDecisionsAndOnlyUntilOneIsSaved) {
@@ -40,7 +53,7 @@ TEST_F(ScatteredBacklogTest, TurnsAwayOnlyLateDecisionsAndOnlyUntilOneIsSaved) {
   backlog_.review(Instant{1h});
   EXPECT_TRUE(backlog_.is_refusing());
 
-  backlog_.remove(TriggerId{1}, taken_.front());
+  backlog_.remove(taken_.front());
   EXPECT_TRUE(offer(3s));
   backlog_.review(Instant{1h + 1s});
   EXPECT_FALSE(backlog_.is_refusing());
@@ -55,12 +68,43 @@ TEST_F(ScatteredBacklogTest, DecisionsThatCatchUpInOrderBesidePromptOnesDoNotCou
   }
 }
 
+TEST_F(ScatteredBacklogTest, ADeadHostFillsOnlyTheBoundOfTheTriggersOnItsModules) {
+  fill();
+  stall(0);
+  EXPECT_FALSE(offer(3s));
+  for (size_t count = 0; count < most_triggers; ++count) {
+    ASSERT_TRUE(offer(count % 2 == 0 ? 1s : 5s, false, 1));
+  }
+  EXPECT_FALSE(offer(3s, false, 1));
+  backlog_.remove(taken_.back());
+  EXPECT_FALSE(offer(3s));
+  EXPECT_TRUE(offer(3s, false, 1));
+
+  stall(std::nullopt);
+  for (size_t count = 0; count <= most_triggers; ++count) {
+    ASSERT_FALSE(offer(7s, false, 1));
+    backlog_.remove(taken_[count]);
+  }
+  EXPECT_TRUE(offer(7s));
+}
+
+TEST_F(ScatteredBacklogTest, IsSureOfABatchOnlyIfAllOfItFitsOrNoneIsLate) {
+  fill();
+  backlog_.remove(taken_.front());
+  const auto is_sure = [&](int64_t windows, Duration late) {
+    return backlog_.surely_has_room({.windows = windows, .times = {now_ - late, now_}}, now_);
+  };
+  EXPECT_TRUE(is_sure(modules - 1, 3s));
+  EXPECT_FALSE(is_sure(modules + 1, 3s));
+  EXPECT_TRUE(is_sure(modules + 1, 400ms));
+}
+
 TEST_F(ScatteredBacklogTest, TriggersThatWaitForAFailedNodeCeaseToCount) {
   fill();
   backlog_.review(Instant{1h});
   EXPECT_FALSE(offer(3s));
   backlog_.review(Instant{1h + 2s});
-  backlog_.remove(TriggerId{1}, taken_.front());
+  backlog_.remove(taken_.front());
   fill();
   EXPECT_FALSE(offer(3s));
 }

@@ -32,7 +32,10 @@ class SharingWatchTest : public testing::Test {
     const Part part{.pack = {.blob = {.size = 1, .first_copy = StorageId{0}, .second_copy = second_copy}}};
     watch_.on_report({.jobs = {{.parts = {part}}}, .made_at = Instant{4s}, .backlogs = {{}, {}}});
   }
-  Instant plan(uint32_t module, Instant now) { return watch_.on_planned(std::array{ModuleId{module}}, now); }
+  Instant plan(uint32_t module, Instant now) {
+    watch_.on_planned(1);
+    return watch_.packs_since(std::array{ModuleId{module}}, now);
+  }
 
   Config config_{.detector = {2, 1, 1, 1us},
                  .buffer = 10s,

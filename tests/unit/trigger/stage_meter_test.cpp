@@ -50,6 +50,16 @@ TEST_F(Stages, ThoseOfABatchFollowItsSlowestPartAndAddUpToItsTime) {
   EXPECT_EQ(meter.times().groups.at(2).queue.count(), 0);
 }
 
+TEST_F(Stages, WaitsForSamplesAreNeitherQueueNorFetch) {
+  const std::array parts{Part{.builder = 1, .fetch_time = 32ms, .store_time = 8ms, .lag_time = 30ms}};
+  meter.count_batch(3, now, now + 205ms, now + 250ms, parts, 200ms);
+  const GroupStages& group = meter.times().groups.at(3);
+  EXPECT_EQ(group.lag.sum, 230ms);
+  EXPECT_EQ(group.queue.sum, 5ms);
+  EXPECT_EQ(group.fetch.sum, 2ms);
+  EXPECT_EQ(group.relay.sum, 5ms);
+}
+
 TEST_F(Stages, AHostIsSlowOnlyWhileItStaysFarBehindTheOthers) {
   work(5s, 35ms);
   EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");

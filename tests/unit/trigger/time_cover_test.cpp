@@ -6,24 +6,53 @@
 namespace pluck {
 namespace {
 
-RC_GTEST_PROP(TimeCover, HasTheUnionOfItsWindowsAndLessThanTwoCellsMoreForEachOfItsRanges, ()) {
-  constexpr int64_t cell = 8;
-  TimeCover cover(cell);
-  std::vector<SampleRange> windows;
+SampleRange frames(int64_t from, int64_t to) {
+  return {SampleIndex{from * frame_samples}, SampleIndex{to * frame_samples}};
+}
+
+RC_GTEST_PROP(TimeCover, HasAtLeastTheUnionOfItsWindowsAndAtMostTheirLengthsAndHoles, ()) {
+  constexpr int64_t hole = 4 * frame_samples;
+  const auto any_below = [](int64_t end) { return *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, end)); };
+  TimeCover cover(hole);
+  std::vector<std::pair<TimeCover::Outline, std::vector<SampleRange>>> batches;
   for (int step = 0; step < 100; ++step) {
-    if (!windows.empty() && *rc::gen::arbitrary<bool>()) {
-      const auto removed = windows.begin() + *rc::gen::inRange<int64_t>(0, std::ssize(windows));
-      cover.add(*removed, -1);
-      windows.erase(removed);
+    if (!batches.empty() && *rc::gen::arbitrary<bool>()) {
+      const auto removed = batches.begin() + any_below(std::ssize(batches));
+      cover.remove(removed->first);
+      batches.erase(removed);
     } else {
-      const SampleIndex begin{*rc::gen::inRange<int64_t>(0, 500)};
-      cover.add(windows.emplace_back(SampleRange{begin, begin + *rc::gen::inRange<int64_t>(0, 30)}), 1);
+      auto& [outline, windows] = batches.emplace_back();
+      for (int64_t rows = any_below(10); rows > 0; --rows) {
+        const int64_t begin = any_below(500);
+        cover.extend(outline, windows.emplace_back(frames(begin, begin + any_below(30))));
+      }
+      cover.add(outline);
     }
     SampleSet exact;
-    std::ranges::for_each(windows, [&](SampleRange window) { exact.add(window); });
+    int64_t most = 0;
+    for (const auto& [outline, windows] : batches) {
+      for (const SampleRange window : windows) {
+        exact.add(window);
+        most += window.size() + hole;
+      }
+    }
+    RC_ASSERT(cover.most_size() >= length_of(exact));
     RC_ASSERT(cover.size() >= length_of(exact));
-    RC_ASSERT(cover.size() <= length_of(exact) + 2 * (cell - 1) * std::ssize(exact.ranges));
+    RC_ASSERT(cover.size() <= most);
   }
+}
+
+TEST(TimeCover, TwoBusyStreamsTakeTheirOwnTimesAndNotWhatLiesBetween) {
+  TimeCover cover(4 * frame_samples);
+  for (int64_t frame = 0; frame < 100; ++frame) {
+    TimeCover::Outline outline;
+    for (int row = 0; row < 32; ++row) {
+      cover.extend(outline, frames(frame, frame + 3));
+      cover.extend(outline, frames(frame + 50'000, frame + 50'003));
+    }
+    cover.add(outline);
+  }
+  EXPECT_EQ(cover.size(), 2 * 102 * frame_samples);
 }
 
 }  // namespace

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
-
 #include "support/sim_config.h"
 
 namespace pluck {
@@ -16,16 +14,20 @@ constexpr ModuleId second{1};
 /// began, which is also when the steady clock did.
 class WaitingRoomTest : public testing::Test {
  protected:
-  void enter(int64_t end, ModuleId module) {
-    const TriggerId id{triggers_.size()};
-    const SampleRange samples{SampleIndex{end - 1}, SampleIndex{end}};
-    Trigger& trigger = triggers_.emplace_back(
-        Trigger{.id = id,
-                .window = {config_.detector.time_of(samples.begin), config_.detector.time_of(samples.end)},
-                .samples = samples,
-                .modules = {module}});
-    trigger.ripe_at = room_.ripe_at(trigger, now_);
-    room_.enter(trigger, now_);
+  void enter(int64_t end, ModuleId module) { enter(std::vector{end}, module); }
+  /// As one batch.
+  void enter(const std::vector<int64_t>& ends, ModuleId module) {
+    for (const int64_t end : ends) {
+      const SampleRange samples{SampleIndex{end - 1}, SampleIndex{end}};
+      TriggerRow row{
+          .id = ++last_,
+          .samples = samples,
+          .modules = {&module, 1},
+          .window = {config_.detector.time_of(samples.begin), config_.detector.time_of(samples.end)}};
+      row.ripe_at = room_.ripe_at(row, now_);
+      maker_.add(row);
+    }
+    room_.enter(maker_.finish({}, false), now_);
   }
 
   /// Returns how long it is until the room is next due.
@@ -36,7 +38,7 @@ class WaitingRoomTest : public testing::Test {
     return room_.step(now_, budget) - now_.steady;
   }
 
-  bool has_room_at(Duration end) const { return room_.has_room_for(DetectorTime{end}, {first}, now_); }
+  bool has_room_at(Duration end) const { return room_.has_room_for(DetectorTime{end}, {&first, 1}, now_); }
 
   void set_lead(ModuleId module, Duration lead) { readouts_[module.value].lead = lead; }
 
@@ -53,9 +55,13 @@ class WaitingRoomTest : public testing::Test {
   std::vector<ReadoutState> readouts_{2};
   ModuleWatch modules_{config_, readouts_};
   std::vector<int64_t> ready_;
-  WaitingRoom room_{config_, modules_,
-                    [this](Trigger& trigger) { ready_.push_back(trigger.samples.end.value); }};
-  std::deque<Trigger> triggers_;
+  WaitingRoom room_{config_, modules_, [this](const Rows& rows) {
+                      for (const TriggerRow& row : rows) {
+                        ready_.push_back(row.samples.end.value);
+                      }
+                    }};
+  TriggerBatchMaker maker_;
+  TriggerId last_;
   WaitingRoom::Now now_;
 };
 
@@ -68,6 +74,17 @@ TEST_F(WaitingRoomTest, ATriggerGoesWhenItsLastSampleIsTaken) {
   EXPECT_EQ(take_ready(), Ends{});
   EXPECT_EQ(step_at(100us), 200us);
   EXPECT_EQ(take_ready(), Ends{101});
+}
+
+TEST_F(WaitingRoomTest, RowsOfABatchWaitForEachOtherOnlyWithinAMillisecond) {
+  enter({5001, 1, 2'000'001, 5901}, first);
+  EXPECT_EQ(take_ready(), Ends{1});
+  EXPECT_EQ(step_at(5ms), 900us);
+  EXPECT_EQ(take_ready(), Ends{});
+  step_at(5900us);
+  EXPECT_EQ(take_ready(), (Ends{5001, 5901}));
+  step_at(2s);
+  EXPECT_EQ(take_ready(), Ends{2'000'001});
 }
 
 TEST_F(WaitingRoomTest, ABurstTakesTheRoomOfItsOwnMomentOnlyUntilItIsPlanned) {

@@ -7,6 +7,8 @@ namespace {
 
 /// A record's list of packs has to fit a page.
 constexpr uint64_t max_record_bytes = uint64_t{256} << 30;
+/// A module that has said nothing of the time since then holds its late triggers up, silent yet or not.
+constexpr Duration least_stall = 400ms;
 
 int64_t max_unsaved(const TriggerContext& context) {
   return most_unsaved(context.config, context.self, context.free_memory);
@@ -79,7 +81,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
     return busy("backlog of large triggers is full");
   }
-  if (!scattered_.has_room(candidate.window, candidate.is_modest || has_own_room(share), now)) {
+  if (!scattered_.has_room(candidate.window, modules, candidate.is_modest || has_own_room(share), now)) {
     return busy("backlog of late triggers is full");
   }
   if (!disks_.admit(bytes)) {
@@ -90,7 +92,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   }
   const bool all_have_room = !any_class_is_full_ && !shards_.is_any_overfull() && !is_crowded() &&
                              needs_.windows() < shares_[0].max_windows &&
-                             needs_.all().surely_fits(modules, frames, shares_[0].hold_samples);
+                             needs_.all().is_surely_within(shares_[0].hold_samples - frames.size(), modules);
   for (const ModuleId module : modules) {
     if (departures_.is_closed(module)) {
       return busy(fmt::format("module {}: its readout host is going down", module));
@@ -112,10 +114,55 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   return std::nullopt;
 }
 
-bool Admission::overtakes(const Candidate& candidate) const {
-  return candidate.is_modest && std::ranges::any_of(candidate.modules, [this](ModuleId module) {
-           return group_of(module).is_behind;
+/// Whether they might make the triggers crowded, or take the last place.
+bool Admission::is_near_a_count(const Sums& sums) const {
+  const Share& common = shares_[0];
+  return common.triggers + sums.rows >= (is_crowded() ? common.max_triggers : crowd());
+}
+
+bool Admission::may_lose_own_room(const Sums& earlier, const Candidate& candidate) const {
+  return has_own_room(candidate.share) != has_own_room_after(earlier, candidate.share) ||
+         (any_class_is_full_ && std::ranges::any_of(candidate.modules, [this](ModuleId module) {
+            return group_of(module).bulk.is_full && shards_.is_over_share(module);
+          }));
+}
+
+bool Admission::surely_follows(const Sums& earlier, const Candidate& candidate, Cohort cohort) {
+  const Sums both = earlier + sums_of(candidate);
+  const uint32_t share = candidate.share;
+  if (is_near_a_count(earlier) || !disks_.surely_admits(both, cohort) ||
+      (scattered_.is_late(candidate.window) && !scattered_.surely_has_room(earlier, candidate.modules)) ||
+      (share > 0 && earlier.has_reserved_type && may_lose_own_room(earlier, candidate))) {
+    return false;
+  }
+  const SampleRange frames = whole_frames(candidate.samples);
+  const int64_t hold = shares_[0].hold_samples - earlier.most_on_a_module(context_.config.detector);
+  const int64_t windows = shares_[0].max_windows - earlier.windows;
+  return (!shards_.is_any_overfull() && needs_.windows() < windows &&
+          needs_.all().is_surely_within(hold - frames.size(), candidate.modules)) ||
+         std::ranges::all_of(candidate.modules, [&](ModuleId module) {
+           return needs_.has_fewer_windows(module, windows) &&
+                  needs_.all().fits(module, frames, hold - hold_taken(module));
          });
+}
+
+/// Each term stands for one of check(), and only grows with what is added.
+bool Admission::surely_takes(const Sums& sums, Cohort cohort, DetectorTime now) {
+  const Geometry& detector = context_.config.detector;
+  const Share& common = shares_[0];
+  const bool is_calm = !is_stalled_ && !log_.is_full() && !any_class_is_full_ && all_take_large_ &&
+                       !shards_.is_any_overfull() && !departures_.is_any_closed();
+  return is_calm && common.triggers + sums.rows < crowd() &&
+         needs_.all().is_surely_within(common.hold_samples - sums.most_on_a_module(detector)) &&
+         needs_.has_fewer_windows(common.max_windows - sums.windows) &&
+         detector.module_bytes({{}, SampleIndex{sums.samples}}) + sums.decision_bytes <= max_record_bytes &&
+         scattered_.surely_has_room(sums, now) && disks_.surely_admits(sums, cohort);
+}
+
+bool Admission::overtakes(const Candidate& candidate) const {
+  return candidate.is_modest && any_is_behind_ &&
+         std::ranges::any_of(candidate.modules,
+                             [this](ModuleId module) { return group_of(module).is_behind; });
 }
 
 std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
@@ -163,8 +210,12 @@ bool Admission::class_is_full(ModuleId module, Asker asker) const {
           !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
+int64_t Admission::crowd() const {
+  return shares_[0].max_triggers / 4 * 3;
+}
+
 bool Admission::is_crowded() const {
-  return shares_[0].triggers >= shares_[0].max_triggers / 4 * 3;
+  return shares_[0].triggers >= crowd();
 }
 
 bool Admission::is_crowded_by_parked() const {
@@ -190,10 +241,11 @@ bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const 
 }
 
 /// A trigger that waits only for silent nodes is no work ahead of the next one.
-bool Admission::has_own_room(uint32_t share) const {
+bool Admission::has_own_room_after(const Sums& sums, uint32_t share) const {
   const Share& own = shares_[share];
-  return share > 0 && own.triggers < own.max_triggers &&
-         gauge_.time_for(own.bytes - needs_.narrowed_bytes(share)) < own.wait;
+  const uint64_t more = context_.config.detector.module_bytes({{}, SampleIndex{sums.samples}});
+  return share > 0 && own.triggers + sums.rows < own.max_triggers &&
+         gauge_.time_for(own.bytes - needs_.narrowed_bytes(share) + more) < own.wait;
 }
 
 bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {
@@ -218,38 +270,56 @@ double Admission::hold_used(ModuleId module, int64_t samples) const {
   return static_cast<double>(used) / static_cast<double>(hold_samples_);
 }
 
-void Admission::add(const Trigger& trigger) {
-  count(trigger, 1);
-  lag_.note_numbered(trigger.id);
-  disks_.add(trigger);
-  if (size_limit_.is_large(trigger.samples, trigger.modules.size()) &&
-      gauge_.time_for(trigger.new_bytes) > shares_[0].wait / 8) {
-    huge_.insert(trigger.id);
-    review_waiver();
-  }
-  scattered_.add(trigger.id, trigger.window, trigger.modules.size());
+void Admission::add(const Rows& rows) {
+  needs_.add(rows);
+  count(rows, 1);
+  lag_.note_numbered(rows.back().id);
+  note_huge(rows);
+  disks_.add(rows);
+  scattered_.add(rows);
 }
 
-void Admission::remove(const Trigger& trigger) {
-  count(trigger, -1);
-  disks_.remove(trigger);
-  huge_.erase(trigger.id);
-  scattered_.remove(trigger.id, trigger.window);
+/// A trigger is huge only by the samples that it does not share with others of its kind.
+void Admission::note_huge(const Rows& rows) {
+  const auto takes_long = [this](int64_t samples) {
+    return gauge_.time_for(context_.config.detector.module_bytes({{}, SampleIndex{samples}})) >
+           shares_[0].wait / 8;
+  };
+  for (const TriggerRow& row : rows) {
+    if (size_limit_.is_large(row.samples, row.modules.size()) &&
+        takes_long(whole_frames(row.samples).size() * std::ssize(row.modules)) &&
+        takes_long(needs_.count(rows & RowSet::only(rows.place_of(row))))) {
+      huge_.insert(row.id);
+      review_waiver();
+    }
+  }
+}
+
+void Admission::remove(const Rows& rows) {
+  needs_.remove(rows);
+  count(rows, -1);
+  disks_.remove(rows);
+  scattered_.remove(rows);
+  if (!huge_.empty()) {
+    std::ranges::for_each(rows, [this](const TriggerRow& row) { huge_.erase(row.id); });
+  }
 }
 
 void Admission::review_waiver() {
   shards_.waive_shares(!huge_.empty() && most_wait_ <= shares_[0].wait / 2);
 }
 
-void Admission::count(const Trigger& trigger, int64_t sign) {
-  shares_[0].triggers += sign;
+void Admission::count(const Rows& rows, int64_t sign) {
+  shares_[0].triggers += sign * rows.size();
   if (shares_.size() == 1) {
     return;
   }
-  Share& own = shares_[trigger.share];
-  own.triggers += trigger.share > 0 ? sign : 0;
-  own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples) *
-                                           trigger.modules.size());
+  for (const TriggerRow& row : rows) {
+    Share& own = shares_[row.share];
+    own.triggers += row.share > 0 ? sign : 0;
+    own.bytes +=
+        sign * static_cast<int64_t>(context_.config.detector.module_bytes(row.samples) * row.modules.size());
+  }
 }
 
 void Admission::Backlog::review(Duration wait, Duration longest) {
@@ -259,6 +329,7 @@ void Admission::Backlog::review(Duration wait, Duration longest) {
 
 void Admission::review(bool is_throttling) {
   is_throttling_ = is_throttling;
+  needs_.review(context_.world.now());
   disks_.review(log_.state().phase != RunPhase::stopped);
   shards_.note_room(disks_.is_short(shards_.recent_doubts()));
   const Duration max_wait = context_.config.max_wait;
@@ -268,13 +339,24 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
-  scattered_.review(context_.world.now());
+  review_scattered();
   review_stall();
   review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }
+}
+
+void Admission::review_scattered() {
+  const Instant now = context_.world.now();
+  scattered_.review(now);
+  std::vector<bool> is_stalled(context_.config.detector.modules);
+  for (ModuleId module; scattered_.is_filling() && module.value < is_stalled.size(); ++module) {
+    is_stalled[module.value] =
+        modules_.outage_of(module) || modules_.reports_of(module).awaited_from < now - least_stall;
+  }
+  scattered_.note_stalled(std::move(is_stalled));
 }
 
 void Admission::review_stall() {
@@ -290,8 +372,8 @@ void Admission::review_stall() {
 
 void Admission::review_groups() {
   const Duration longest = shares_[0].wait;
-  all_are_full_ = true;
-  any_class_is_full_ = any_takes_modest_ = false;
+  all_are_full_ = all_take_large_ = true;
+  any_class_is_full_ = any_takes_modest_ = any_is_behind_ = false;
   least_wait_ = Duration::max();
   most_wait_ = {};
   for (uint32_t index = 0; index < groups_.size(); ++index) {
@@ -308,6 +390,8 @@ void Admission::review_groups() {
     group.takes_modest = wait_of(JobClass::reserved) <= longest;
     group.is_behind = wait > longest / 16 || group.bulk.is_full;
     any_takes_modest_ = any_takes_modest_ || group.takes_modest;
+    all_take_large_ = all_take_large_ && group.takes_large;
+    any_is_behind_ = any_is_behind_ || group.is_behind;
     all_are_full_ = all_are_full_ && group.normal.is_full;
     any_class_is_full_ = any_class_is_full_ || group.normal.is_full || group.bulk.is_full;
   }

@@ -46,6 +46,18 @@ class Admission {
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
 
+  /// For a candidate that has passed check(), and awaits no room: whether that would still be so if triggers
+  /// with these sums had been added. It may fail though it would.
+  bool surely_follows(const Sums& earlier, const Candidate& candidate, Cohort cohort);
+  /// Whether any decisions within these sums would pass check() one after another, and await no room, if
+  /// their windows begin at reach() or later. It looks at none of them, and fails whenever anything is short.
+  bool surely_takes(const Sums& sums, Cohort cohort, DetectorTime now);
+  /// After this, check() goes by no bound on the unsaved windows.
+  void count_exactly() { needs_.count_for_question(); }
+  DetectorTime reach(DetectorTime now) const {
+    return now - std::min(context_.config.buffer, lag_.least_reach());
+  }
+
   /// For the size of a candidate that has passed check(): whether it must wait for the storage nodes to
   /// allocate its room, and then be checked again.
   bool awaits_room(uint64_t bytes) { return disks_.awaits_allocation(bytes); }
@@ -57,15 +69,17 @@ class Admission {
   /// For a candidate that has passed check(): whether it should go in the reserved class, though its type
   /// has no share.
   bool overtakes(const Candidate& candidate) const;
+  /// If not, none overtakes.
+  bool is_any_behind() const { return any_is_behind_; }
   /// Whether the share is a reserved one that is not used up.
-  bool has_own_room(uint32_t share) const;
+  bool has_own_room(uint32_t share) const { return has_own_room_after({}, share); }
 
   /// As in DiskRoom.
   DiskRoom& disks() { return disks_; }
   void inherit(uint64_t last_taken_bytes) { disks_.inherit(last_taken_bytes); }
-  /// A trigger counts from add() until its record is committed.
-  void add(const Trigger& trigger);
-  void remove(const Trigger& trigger);
+  /// A trigger counts from add() until its record is committed, here and in Needs. A batch is added whole.
+  void add(const Rows& rows);
+  void remove(const Rows& rows);
 
   /// Call it every few milliseconds. `is_throttling` says that the Throttle is turning decisions away.
   void review(bool is_throttling);
@@ -123,7 +137,11 @@ class Admission {
     bool is_behind = false;  ///< Whether a small trigger may have a backlog ahead of it.
   };
 
-  void count(const Trigger& trigger, int64_t sign);
+  void count(const Rows& rows, int64_t sign);
+  void note_huge(const Rows& rows);
+  bool is_near_a_count(const Sums& sums) const;
+  bool may_lose_own_room(const Sums& earlier, const Candidate& candidate) const;
+  bool has_own_room_after(const Sums& sums, uint32_t share) const;
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
   bool has_common_room(ModuleId module, int64_t samples) const;
   /// An overfull node has none of its hold left for any module.
@@ -133,7 +151,10 @@ class Admission {
   bool class_is_full(ModuleId module, Asker asker) const;
   void review_stall();
   void review_groups();
+  void review_scattered();
   void review_waiver();
+  /// So many unsaved triggers are crowded.
+  int64_t crowd() const;
   bool is_crowded() const;
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
@@ -141,7 +162,7 @@ class Admission {
   TriggerContext context_;
   const LogWriter& log_;
   Shards& shards_;
-  const Needs& needs_;
+  Needs& needs_;
   const Departures& departures_;
   const ModuleWatch& modules_;
   SizeLimit size_limit_;
@@ -160,10 +181,12 @@ class Admission {
   Duration most_wait_{};
   std::set<TriggerId> huge_;
   std::vector<Group> groups_;
-  ScatteredBacklog scattered_;
+  ScatteredBacklog scattered_{context_.config.detector.modules};
   bool all_are_full_ = false;  ///< Whether the normal class is full in every group.
   bool any_class_is_full_ = false;
   bool any_takes_modest_ = true;
+  bool all_take_large_ = true;
+  bool any_is_behind_ = false;
 };
 
 }  // namespace pluck

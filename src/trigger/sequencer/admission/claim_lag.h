@@ -32,6 +32,7 @@ class ClaimLag {
 
   /// Whether a window that began so long ago can be claimed in time on any module. If so, a younger one can.
   bool is_in_reach(Duration age) const { return age <= least_reach_; }
+  Duration least_reach() const { return least_reach_; }
   bool is_in_reach(Duration age, ModuleId module) const { return age <= reach_[module.value]; }
   bool shortens_buffer(ModuleId module) const { return reach_[module.value] != unlimited; }
 

@@ -14,8 +14,12 @@ constexpr Duration least_silence = longest_allocation_wait / 2;
 /// A client that holds back while the cluster is busy must get another chance for its smaller triggers.
 constexpr Duration refusal_memory = 10s;
 
-int64_t samples_of(const Trigger& trigger) {
-  return whole_frames(trigger.samples).size() * std::ssize(trigger.modules);
+int64_t samples_of(const Rows& rows) {
+  int64_t samples = 0;
+  for (const TriggerRow& row : rows) {
+    samples += whole_frames(row.samples).size() * std::ssize(row.modules);
+  }
+  return samples;
 }
 
 }  // namespace
@@ -26,15 +30,21 @@ DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_int
       sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
       overhead_(context.config, job_interval) {}
 
-void DiskRoom::add(const Trigger& trigger) {
+void DiskRoom::add(const Rows& rows) {
+  const auto bytes_of = [this](const TriggerRow& row) {
+    return sample_bytes_ * row.samples.size() * row.modules.size() + row.decision_bytes;
+  };
   refusing_since_ = never;
-  samples_[trigger.cohort] += samples_of(trigger);
-  last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size() +
-                      trigger.decision_bytes;
-  need_bound_ +=
-      samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
-  need_bound_ += overhead_.add(trigger);
-  if (awaited_bytes_ > 0 && last_taken_bytes_ >= awaited_bytes_) {
+  const int64_t samples = samples_of(rows);
+  if (samples > 0) {
+    samples_[rows.batch().cohort] += samples;
+  }
+  last_taken_bytes_ = bytes_of(rows.back());
+  const uint64_t overhead = overhead_.bytes();
+  overhead_.add(rows, 1);
+  need_bound_ += samples_.size() * samples * sample_bytes_ + (overhead_.bytes() - overhead);
+  if (awaited_bytes_ > 0 &&
+      std::ranges::any_of(rows, [&](const TriggerRow& row) { return bytes_of(row) >= awaited_bytes_; })) {
     awaited_bytes_ = 0;  // It is in the need now.
     if (is_allocated_for(0)) {
       end_wait();
@@ -42,12 +52,12 @@ void DiskRoom::add(const Trigger& trigger) {
   }
 }
 
-void DiskRoom::remove(const Trigger& trigger) {
-  overhead_.remove(trigger);
-  int64_t& samples = samples_[trigger.cohort];
-  samples -= samples_of(trigger);
-  if (samples == 0) {
-    samples_.erase(trigger.cohort);
+void DiskRoom::remove(const Rows& rows) {
+  overhead_.add(rows, -1);
+  const auto found = samples_.try_emplace(rows.batch().cohort).first;
+  found->second -= samples_of(rows);
+  if (found->second == 0) {
+    samples_.erase(found);
   }
 }
 
@@ -72,8 +82,28 @@ bool DiskRoom::need_fits(uint64_t bytes) const {
   return needs_.total_fits(for_each_cohort) || need() <= bytes;
 }
 
+uint64_t DiskRoom::allocated() const {
+  return std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
+}
+
+bool DiskRoom::surely_admits(const Sums& sums, Cohort cohort) {
+  const uint64_t room =
+      std::min(allocated(), (free_bytes_ - std::min(free_bytes_, least_free_bytes)) / copies);
+  const uint64_t overhead = overhead_.most_growth(sums);
+  const size_t cohorts = samples_.size() + (samples_.contains(cohort) ? 0 : 1);
+  const uint64_t unshared = cohorts * sums.samples * sample_bytes_ + overhead;
+  if (need_bound_ + unshared <= room) {
+    return true;
+  }
+  const int64_t all = needs_.most_total_size();
+  need_bound_ = std::min(need_bound_, need_of(all));
+  // The last one is admitted by its own size, on top of what all the others need.
+  const uint64_t shared = (all + 2 * sums.most_shared_samples(context_.config.detector)) * sample_bytes_;
+  return need_bound_ + unshared <= room || (cohorts == 1 && shared + overhead_.bytes() + overhead <= room);
+}
+
 bool DiskRoom::is_allocated_for(uint64_t bytes) {
-  const uint64_t allocated = std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
+  const uint64_t allocated = this->allocated();
   if (need_bound_ + bytes > allocated) {
     const uint64_t most = need_of(needs_.most_total_size());
     need_bound_ = most + bytes <= allocated ? most : need();

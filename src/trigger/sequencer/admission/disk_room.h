@@ -29,8 +29,8 @@ class DiskRoom {
   void inherit(uint64_t last_taken_bytes) { last_taken_bytes_ = last_taken_bytes; }
 
   /// A trigger counts from add() until its record is committed.
-  void add(const Trigger& trigger);
-  void remove(const Trigger& trigger);
+  void add(const Rows& rows);
+  void remove(const Rows& rows);
   /// Call it every few milliseconds.
   void review(bool run_is_open);
 
@@ -40,6 +40,9 @@ class DiskRoom {
   /// What the unsaved triggers leave to dumps, open or new.
   uint64_t unpromised_bytes() const { return all_free_bytes_ - std::min(all_free_bytes_, copies * need()); }
 
+  /// Whether each of these would be admitted after all the others, and wait for nothing. It works out no
+  /// need, so it may fail though they would.
+  bool surely_admits(const Sums& sums, Cohort cohort);
   /// Whether a record of this size fits. If not, that counts as dead time until it would.
   bool admit(uint64_t bytes);
   /// Whether a record of this size fits, but has to wait until its room is allocated. It then asks for that.
@@ -77,6 +80,7 @@ class DiskRoom {
   /// Whether they and a further record need at most `room`.
   bool fit_with(uint64_t bytes, uint64_t room) const { return bytes <= room && need_fits(room - bytes); }
   bool has_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
+  uint64_t allocated() const;
   bool is_allocated_for(uint64_t bytes);
   void note_room();
   void end_wait();

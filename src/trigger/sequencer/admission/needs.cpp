@@ -1,5 +1,6 @@
 #include "trigger/sequencer/admission/needs.h"
 
+#include "trigger/model/hull.h"
 #include "trigger/sequencer/shards/shards.h"
 
 namespace pluck {
@@ -7,49 +8,62 @@ namespace {
 
 /// So few cost little to count.
 constexpr int64_t few_windows = 2048;
-/// To count this many takes some tens of milliseconds, which is as long as one question may take.
-constexpr int64_t most_uncounted_windows = 1 << 19;
-/// Windows of this length overlap too much for their sum to tell anything.
-constexpr Duration long_window = 20ms;
-constexpr Duration cover_cell = long_window / 16;
+/// To count this many takes some tens of milliseconds, which is as long as one step may take.
+constexpr int64_t most_counted_for_questions = 1 << 19;
+/// About a second at 1 MHz. A status goes through them all.
+constexpr int64_t most_uncounted_windows = 1 << 22;
+/// A trigger that is unsaved so long after it was ripe is likely to stay. So many are counted in a review.
+constexpr Duration time_to_linger = 2s;
+constexpr int64_t most_counted_in_review = 1 << 13;
+constexpr Duration widest_hole = 32ms;
 /// The disks do not miss so much room, so a bound may always be that loose.
 constexpr uint64_t slack_bytes = 16U << 20;
-constexpr uint64_t block_triggers = 1U << 13;
-constexpr int64_t least_remembered = 256;
-constexpr SampleRange no_hull{all_time.end, all_time.begin};
-
-uint64_t block_of(const Trigger& trigger) {
-  return trigger.id.value / block_triggers;
-}
-
-void widen(SampleRange& hull, SampleRange more) {
-  hull = {std::min(hull.begin, more.begin), std::max(hull.end, more.end)};
-}
 
 }  // namespace
 
-const Demand& Needs::Account::exact_for(ModuleId module) const {
-  if (uncounted_[module.value] > 0) {
-    needs_.count_down_to(0);
+bool Needs::Account::is_surely_within(int64_t limit) const {
+  if (is_plainly_within(limit) || counted_.most_total_size() + needs_.cover_.size() <= limit) {
+    return true;
   }
-  return counted_;
+  for (ModuleId module; module.value < uncounted_.size(); ++module) {
+    if (counted_.most_size(module) + most_uncounted(module) > limit) {
+      return false;
+    }
+  }
+  return true;
 }
 
-void Needs::Account::add_lengths(const Trigger& trigger, int64_t sign) {
-  const int64_t length = sign * whole_frames(trigger.samples).size();
-  for (const ModuleId module : trigger.modules) {
-    uncounted_[module.value] += length;
-  }
-  all_uncounted_ += length * std::ssize(trigger.modules);
+bool Needs::Account::is_surely_within(int64_t limit, std::span<const ModuleId> modules) const {
+  return is_plainly_within(limit) || std::ranges::all_of(modules, [&](ModuleId module) {
+           return counted_.most_size(module) + most_uncounted(module) <= limit;
+         });
 }
 
-Needs::Needs(const Config& config, TriggerTable& unsaved, const Shards& shards)
+bool Needs::Account::fits(ModuleId module, SampleRange frames, int64_t limit) const {
+  const auto is_shown = [&] { return counted_.fits(module, frames, limit - most_uncounted(module)); };
+  if (is_shown()) {
+    return true;
+  }
+  needs_.cover_.size();  // This tightens its bound.
+  return uncounted_[module.value] > 0 && (is_shown() || (count_for(module) && is_shown()));
+}
+
+int64_t Needs::Account::size(ModuleId module) const {
+  count_for(module);
+  return counted_.size(module) + most_uncounted(module);
+}
+
+int64_t Needs::Account::growth(ModuleId module, SampleRange frames) const {
+  count_for(module);
+  return counted_.growth(module, frames);
+}
+
+Needs::Needs(const Config& config, const Shards& shards)
     : detector_(config.detector),
-      long_samples_(long_window / detector_.sample_period),
-      unsaved_(unsaved),
       shards_(shards),
       all_(*this, detector_.modules),
-      cover_(std::max<int64_t>(frame_samples, cover_cell / detector_.sample_period)),
+      cover_(widest_hole / detector_.sample_period),
+      allowance_(most_counted_for_questions),
       sets_(config),
       set_windows_(sets_.nodes.size()) {
   while (!config.shares.empty() && shares_.size() <= config.shares.size()) {
@@ -57,38 +71,118 @@ Needs::Needs(const Config& config, TriggerTable& unsaved, const Shards& shards)
   }
 }
 
-void Needs::add(Trigger& trigger) {
-  add_windows(trigger, 1);
-  SampleIndex growth{whole_frames(trigger.samples).size() * std::ssize(trigger.modules)};
-  trigger.is_counted = false;
-  if (trigger.samples.size() >= long_samples_) {
-    growth.value = add_counted(trigger, trigger.modules);
-  } else {
-    add_uncounted(trigger, 1);
-    count_down_to(most_uncounted_windows);
+void Needs::add(const Rows& rows) {
+  add_uncounted(rows, 1);
+  TimeCover::Outline outline;
+  for (const TriggerRow& row : rows) {
+    cover_.extend(outline, whole_frames(row.samples));
   }
-  trigger.new_bytes = detector_.module_bytes({SampleIndex{0}, growth});
+  cover_.add(outline);
+  uncounted_.add(rows, std::move(outline));
+  count_down_to(most_uncounted_windows);
 }
 
-ModuleList Needs::modules_left(const Trigger& trigger, const SharedLinks& awaited) const {
-  return modules_with(*awaited, trigger.modules, detector_);
+void Needs::remove(const Rows& rows) {
+  for (const uint32_t place : rows.set() - take_uncounted(rows).set()) {
+    remove_counted(rows[place]);
+  }
 }
 
-void Needs::narrow(Trigger& trigger, const SharedLinks& awaited) {
-  const ModuleList left = modules_left(trigger, awaited);
-  const SharedLinks before = narrowed_to(trigger.id);
-  set_parked(trigger, false);
-  if (trigger.is_counted) {
-    ModuleList freed;
-    std::ranges::set_difference(before != nullptr ? modules_left(trigger, before) : trigger.modules, left,
-                                std::back_inserter(freed));
-    all_.counted_.remove(whole_frames(trigger.samples), freed);
-  } else {
-    add_uncounted(trigger, -1);
-    add_counted(trigger, left);
+/// A loop over a row's modules costs a wrong guess at its end, so there is only one.
+void Needs::add_uncounted(const Rows& rows, int64_t sign) {
+  int64_t windows = 0;
+  for (const TriggerRow& row : rows) {
+    const int64_t length = sign * whole_frames(row.samples).size();
+    for (const ModuleId module : row.modules) {
+      all_.uncounted_[module.value] += length;
+      set_windows_[sets_.of_module[module.value]] += sign;
+    }
+    for (size_t place = 0; !shares_.empty() && place < row.modules.size(); ++place) {
+      shares_[row.share].uncounted_[row.modules[place].value] += length;
+    }
+    windows += sign * std::ssize(row.modules);
   }
-  narrowed_[trigger.id] = {awaited};
-  add_narrowed(trigger, before == nullptr ? 1 : 0);
+  windows_ += windows;
+  uncounted_windows_ += windows;
+}
+
+int64_t Needs::add_counted(const TriggerRow& row, std::span<const ModuleId> modules) {
+  add_windows(row, 1);
+  const SampleRange frames = whole_frames(row.samples);
+  if (!shares_.empty()) {
+    shares_[row.share].counted_.add(frames, row.modules);
+  }
+  return all_.counted_.add(frames, modules);
+}
+
+void Needs::add_windows(const TriggerRow& row, int64_t sign) {
+  windows_ += sign * std::ssize(row.modules);
+  for (const ModuleId module : row.modules) {
+    set_windows_[sets_.of_module[module.value]] += sign;
+  }
+}
+
+Rows Needs::take_uncounted(const Rows& rows) {
+  Rows taken =
+      rows & uncounted_.remove(rows, [this](const TimeCover::Outline& outline) { cover_.remove(outline); });
+  add_uncounted(taken, -1);
+  return taken;
+}
+
+int64_t Needs::count(const Rows& rows) {
+  int64_t growth = 0;
+  for (const TriggerRow& row : take_uncounted(rows)) {
+    growth += add_counted(row, row.modules);
+  }
+  return growth;
+}
+
+void Needs::count_down_to(int64_t windows) {
+  while (uncounted_windows_ > windows) {
+    count(Rows(uncounted_.front().rows));
+  }
+}
+
+bool Needs::count_for_question() {
+  const int64_t before = uncounted_windows_;
+  count_down_to(std::max<int64_t>(0, before - allowance_));
+  allowance_ -= before - uncounted_windows_;
+  return uncounted_windows_ < before;
+}
+
+void Needs::review(Instant now) {
+  allowance_ = most_counted_for_questions;
+  const int64_t least = uncounted_windows_ - most_counted_in_review;
+  while (!uncounted_.empty() && uncounted_windows_ > least &&
+         uncounted_.front().rows.front().ripe_at <= now - time_to_linger) {
+    count(Rows(uncounted_.front().rows));
+  }
+  cover_.size();  // This keeps its bound close, and frees what it has noted of saved triggers.
+}
+
+ModuleList Needs::modules_left(const TriggerRow& row, const SharedLinks& awaited) const {
+  return modules_with(*awaited, row.modules, detector_);
+}
+
+void Needs::narrow(const Rows& rows, const SharedLinks& awaited) {
+  for (const TriggerRow& row : take_uncounted(rows)) {
+    add_counted(row, modules_left(row, awaited));
+    narrowed_[row.id] = {awaited};
+    add_narrowed(row, 1);
+  }
+  for (const TriggerRow& row : rows) {
+    Narrowed& narrowed = narrowed_[row.id];
+    set_parked(row, narrowed, false);
+    const SharedLinks before = std::exchange(narrowed.awaited, awaited);
+    if (before != awaited) {
+      ModuleList freed;
+      std::ranges::set_difference(
+          before != nullptr ? modules_left(row, before) : ModuleList(row.modules.begin(), row.modules.end()),
+          modules_left(row, awaited), std::back_inserter(freed));
+      all_.counted_.remove(whole_frames(row.samples), freed);
+      add_narrowed(row, before == nullptr ? 1 : 0);
+    }
+  }
 }
 
 SharedLinks Needs::narrowed_to(TriggerId id) const {
@@ -96,99 +190,57 @@ SharedLinks Needs::narrowed_to(TriggerId id) const {
   return found == narrowed_.end() ? nullptr : found->second.awaited;
 }
 
-void Needs::set_parked(const Trigger& trigger, bool is_parked) {
-  const auto found = narrowed_.find(trigger.id);
-  if (found == narrowed_.end() || std::exchange(found->second.is_parked, is_parked) == is_parked) {
+void Needs::set_parked(const Rows& rows, bool is_parked) {
+  if (narrowed_.empty()) {
     return;
   }
-  const SampleRange frames = whole_frames(trigger.samples);
-  const ModuleList left = modules_left(trigger, found->second.awaited);
+  for (const TriggerRow& row : rows) {
+    if (const auto found = narrowed_.find(row.id); found != narrowed_.end()) {
+      set_parked(row, found->second, is_parked);
+    }
+  }
+}
+
+void Needs::set_parked(const TriggerRow& row, Narrowed& narrowed, bool is_parked) {
+  if (std::exchange(narrowed.is_parked, is_parked) == is_parked) {
+    return;
+  }
+  const SampleRange frames = whole_frames(row.samples);
+  const ModuleList left = modules_left(row, narrowed.awaited);
   (is_parked ? all_.counted_ : parked_).remove(frames, left);
   (is_parked ? parked_ : all_.counted_).add(frames, left);
   if (!shares_.empty() && is_parked) {
-    shares_[trigger.share].counted_.remove(frames, trigger.modules);
+    shares_[row.share].counted_.remove(frames, row.modules);
   } else if (!shares_.empty()) {
-    shares_[trigger.share].counted_.add(frames, trigger.modules);
+    shares_[row.share].counted_.add(frames, row.modules);
   }
   const int64_t sign = is_parked ? 1 : -1;
   parked_triggers_ += sign;
-  parked_windows_ += sign * std::ssize(trigger.modules);
+  parked_windows_ += sign * std::ssize(row.modules);
 }
 
-void Needs::add_narrowed(const Trigger& trigger, int64_t sign) {
+void Needs::add_narrowed(const TriggerRow& row, int64_t sign) {
   if (!shares_.empty()) {
-    shares_[trigger.share].narrowed_bytes_ +=
-        sign * static_cast<int64_t>(detector_.module_bytes(trigger.samples) * trigger.modules.size());
+    shares_[row.share].narrowed_bytes_ +=
+        sign * static_cast<int64_t>(detector_.module_bytes(row.samples) * row.modules.size());
   }
 }
 
-void Needs::remove(const Trigger& trigger) {
-  add_windows(trigger, -1);
-  if (trigger.is_counted) {
-    known_hulls_.erase(block_of(trigger));
+void Needs::remove_counted(const TriggerRow& row) {
+  add_windows(row, -1);
+  const SampleRange frames = whole_frames(row.samples);
+  if (auto narrowed = narrowed_.extract(row.id); narrowed.empty()) {
+    all_.counted_.remove(frames, row.modules);
+  } else {
+    set_parked(row, narrowed.mapped(), false);
+    all_.counted_.remove(frames, modules_left(row, narrowed.mapped().awaited));
+    add_narrowed(row, -1);
+    if (narrowed_.empty()) {
+      narrowed_.rehash(0);
+    }
   }
-  if (!trigger.is_counted) {
-    add_uncounted(trigger, -1);
-    return;
-  }
-  set_parked(trigger, false);
-  const SampleRange frames = whole_frames(trigger.samples);
   if (!shares_.empty()) {
-    shares_[trigger.share].counted_.remove(frames, trigger.modules);
-  }
-  const auto narrowed = narrowed_.extract(trigger.id);
-  if (narrowed.empty()) {
-    all_.counted_.remove(frames, trigger.modules);
-    return;
-  }
-  all_.counted_.remove(frames, modules_left(trigger, narrowed.mapped().awaited));
-  add_narrowed(trigger, -1);
-  if (narrowed_.empty()) {
-    narrowed_.rehash(0);
-  }
-}
-
-void Needs::add_windows(const Trigger& trigger, int64_t sign) {
-  windows_ += sign * std::ssize(trigger.modules);
-  for (const ModuleId module : trigger.modules) {
-    set_windows_[sets_.of_module[module.value]] += sign;
-  }
-}
-
-void Needs::add_uncounted(const Trigger& trigger, int64_t sign) {
-  if (!known_hulls_.empty()) {
-    known_hulls_.erase(block_of(trigger));
-  }
-  uncounted_windows_ += sign * std::ssize(trigger.modules);
-  all_.add_lengths(trigger, sign);
-  cover_.add(whole_frames(trigger.samples), sign);
-  if (!shares_.empty()) {
-    shares_[trigger.share].add_lengths(trigger, sign);
-  }
-}
-
-int64_t Needs::add_counted(Trigger& trigger, const ModuleList& modules) {
-  trigger.is_counted = true;
-  const SampleRange frames = whole_frames(trigger.samples);
-  if (!shares_.empty()) {
-    shares_[trigger.share].counted_.add(frames, trigger.modules);
-  }
-  return all_.counted_.add(frames, modules);
-}
-
-void Needs::count(Trigger& trigger) {
-  if (!trigger.is_counted) {
-    add_uncounted(trigger, -1);
-    add_counted(trigger, trigger.modules);
-  }
-}
-
-void Needs::count_down_to(int64_t windows) {
-  while (uncounted_windows_ > windows) {
-    Trigger* trigger = unsaved_.after(counted_through_);
-    PLUCK_CHECK(trigger != nullptr);
-    counted_through_ = trigger->id;
-    count(*trigger);
+    shares_[row.share].counted_.remove(frames, row.modules);
   }
 }
 
@@ -196,54 +248,44 @@ void Needs::count_down_to(int64_t windows) {
 /// up most of the bound.
 int64_t Needs::total_size() {
   const auto [audited, charged_since] = shards_.size_bound();
-  const SampleIndex excess{charged_since - audited};
-  if (windows_ < few_windows || detector_.module_bytes({SampleIndex{0}, excess}) > slack_bytes) {
-    count_down_to(0);
-  }
   for (const Account& share : shares_) {
     share.counted_.total_size();  // This frees what it has noted of saved triggers.
   }
   if (parked_.most_total_size() > 0) {
     parked_.total_size();  // This keeps its bound close.
   }
-  const int64_t counted = all_.counted_.total_size();
-  PLUCK_CHECK(counted <= audited + charged_since);
-  return most_total_size();
+  const auto bound = [&, of_shards = audited + charged_since] {
+    PLUCK_CHECK(all_.counted_.total_size() <= of_shards);
+    return most_total_size();
+  };
+  if (windows_ < few_windows ||
+      detector_.module_bytes({SampleIndex{2 * audited}, SampleIndex{bound()}}) > slack_bytes) {
+    count_for_question();
+  }
+  return bound();
 }
 
 int64_t Needs::most_total_size() const {
   const auto [audited, charged_since] = shards_.size_bound();
-  return std::min(all_.counted_.most_total_size() + all_.all_uncounted_ + parked_.most_total_size(),
+  int64_t uncounted = 0;
+  if (uncounted_windows_ > 0) {
+    const int64_t cover = cover_.size();
+    for (const int64_t lengths : all_.uncounted_) {
+      uncounted += std::min(lengths, cover);
+    }
+  }
+  return std::min(all_.counted_.most_total_size() + uncounted + parked_.most_total_size(),
                   audited + charged_since);
 }
 
-Needs::Hulls Needs::hulls_from(const Trigger* trigger) const {
-  const uint64_t block = block_of(*trigger);
-  if (const auto known = known_hulls_.find(block); known != known_hulls_.end()) {
-    return known->second;
-  }
-  Hulls hulls(detector_.modules, no_hull);
-  int64_t triggers = 0;
-  for (; trigger != nullptr && block_of(*trigger) == block;
-       trigger = unsaved_.after(trigger->id), ++triggers) {
-    if (const SampleRange frames = whole_frames(trigger->samples); !trigger->is_counted && !frames.empty()) {
-      for (const ModuleId module : trigger->modules) {
-        widen(hulls[module.value], frames);
-      }
-    }
-  }
-  if (triggers >= least_remembered) {
-    known_hulls_[block] = hulls;
-  }
-  return hulls;
-}
-
 std::vector<Needs::Extent> Needs::extents() const {
-  Hulls hulls(detector_.modules, no_hull);
-  for (const Trigger* first = unsaved_.after(counted_through_); first != nullptr;
-       first = unsaved_.after(TriggerId{first->id.value | (block_triggers - 1)})) {
-    for (size_t module = 0; const SampleRange hull : hulls_from(first)) {
-      widen(hulls[module++], hull);
+  std::vector<SampleRange> hulls(detector_.modules);
+  for (const auto& [rows, outline] : uncounted_.all()) {
+    for (const TriggerRow& row : rows) {
+      const SampleRange frames = whole_frames(row.samples);
+      for (const ModuleId module : row.modules) {
+        hulls[module.value] = hull_of(hulls[module.value], frames);
+      }
     }
   }
   std::vector<Extent> extents(detector_.modules);
@@ -255,7 +297,7 @@ std::vector<Needs::Extent> Needs::extents() const {
                : all_.counted_.size(module) + std::min(all_.uncounted_[module.value], hull.size());
     const std::vector<SampleRange> counted = all_.counted_.ranges(module, all_time, 1);
     if (size > 0) {
-      first = counted.empty() ? hull.begin : std::min(hull.begin, counted.front().begin);
+      first = hull_of(hull, counted.empty() ? SampleRange{} : counted.front()).begin;
     }
   }
   return extents;
@@ -271,16 +313,24 @@ std::optional<SampleIndex> Needs::first_needed() const {
   return first;
 }
 
-int64_t Needs::most_windows_at(ModuleId module) const {
-  int64_t most = 0;
-  for (const uint32_t readout : sets_.nodes[sets_.of_module[module.value]]) {
-    int64_t windows = 0;
-    for (const uint32_t set : sets_.on_node[readout]) {
-      windows += set_windows_[set];
-    }
-    most = std::max(most, windows);
+int64_t Needs::windows_at(uint32_t readout) const {
+  int64_t windows = 0;
+  for (const uint32_t set : sets_.on_node[readout]) {
+    windows += set_windows_[set];
   }
-  return most;
+  return windows;
+}
+
+bool Needs::has_fewer_windows(ModuleId module, int64_t limit) const {
+  return windows_ < limit || std::ranges::all_of(
+                                 sets_.nodes[sets_.of_module[module.value]],
+                                 [&](uint32_t readout) { return windows_at(readout) < limit; });
+}
+
+bool Needs::has_fewer_windows(int64_t limit) const {
+  return windows_ < limit || std::ranges::all_of(
+                                 std::views::iota(size_t{0}, sets_.on_node.size()),
+                                 [&](size_t readout) { return windows_at(readout) < limit; });
 }
 
 }  // namespace pluck

@@ -31,23 +31,46 @@ uint64_t Overhead::bytes_of(Tick tick) const {
   return tick.triggers == 0 ? 0 : (packs + 1) * padding_bytes + tick.triggers * entry_bytes;
 }
 
-uint64_t Overhead::add(const Trigger& trigger) {
-  Tick& tick = ticks_[tick_of(trigger)];
-  const Tick before = std::exchange(tick, {tick.triggers + 1, tick.modules + trigger.modules.size()});
-  const uint64_t growth = bytes_of(tick) - bytes_of(before) + trigger.decision_bytes;
-  bytes_ += growth;
-  return growth;
+uint64_t Overhead::most_growth(const Sums& sums) const {
+  const auto rows = static_cast<uint64_t>(sums.rows);
+  const uint64_t ticks = std::min<uint64_t>(rows, sums.times.size() / job_interval_ + 2);
+  const uint64_t packs = std::min(ticks * most_packs_, sums.windows * links_per_module_);
+  return (packs + ticks) * padding_bytes + rows * entry_bytes + sums.decision_bytes;
 }
 
-void Overhead::remove(const Trigger& trigger) {
-  const auto found = ticks_.find(tick_of(trigger));
-  PLUCK_CHECK(found != ticks_.end());
+void Overhead::add(int64_t number, Tick more, int64_t sign) {
+  if (more.triggers == 0) {
+    return;
+  }
+  const auto found = ticks_.try_emplace(number).first;
   Tick& tick = found->second;
-  const Tick before = std::exchange(tick, {tick.triggers - 1, tick.modules - trigger.modules.size()});
-  bytes_ -= bytes_of(before) - bytes_of(tick) + trigger.decision_bytes;
+  PLUCK_CHECK(sign > 0 || tick.triggers >= more.triggers);
+  bytes_ -= bytes_of(tick);
+  tick = {tick.triggers + sign * more.triggers, tick.modules + sign * more.modules};
+  bytes_ += bytes_of(tick);
   if (tick.triggers == 0) {
     ticks_.erase(found);
   }
+}
+
+/// Neighbouring rows mostly end in the same tick.
+void Overhead::add(const Rows& rows, int64_t sign) {
+  int64_t number = 0;
+  Range<Duration> times;
+  Tick run;
+  uint64_t decision_bytes = 0;
+  for (const TriggerRow& row : rows) {
+    if (const Duration end = row.window.end.time_since_epoch(); !times.contains(end)) {
+      add(number, std::exchange(run, {}), sign);
+      number = end / job_interval_;
+      times = {number * job_interval_, (number + 1) * job_interval_};
+    }
+    ++run.triggers;
+    run.modules += row.modules.size();
+    decision_bytes += row.decision_bytes;
+  }
+  add(number, run, sign);
+  bytes_ += sign * decision_bytes;
 }
 
 }  // namespace pluck

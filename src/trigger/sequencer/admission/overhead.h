@@ -3,7 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "core/config.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
+#include "trigger/model/sums.h"
 
 namespace pluck {
 
@@ -17,10 +18,11 @@ class Overhead {
  public:
   Overhead(const Config& config, Duration job_interval);
 
-  /// Returns by how much bytes() has grown.
-  uint64_t add(const Trigger& trigger);
-  void remove(const Trigger& trigger);
+  /// With a sign of -1 it takes away rows that were added.
+  void add(const Rows& rows, int64_t sign);
   uint64_t bytes() const { return bytes_; }
+  /// At least what these would add.
+  uint64_t most_growth(const Sums& sums) const;
 
  private:
   struct Tick {
@@ -28,9 +30,7 @@ class Overhead {
     uint64_t modules = 0;
   };
 
-  int64_t tick_of(const Trigger& trigger) const {
-    return trigger.window.end.time_since_epoch() / job_interval_;
-  }
+  void add(int64_t number, Tick more, int64_t sign);
   uint64_t bytes_of(Tick tick) const;
 
   Duration job_interval_;

@@ -19,31 +19,63 @@ bool ScatteredBacklog::is_late(TimeRange window) const {
   return window.end < now_ - least_delay;
 }
 
-bool ScatteredBacklog::has_room(TimeRange window, bool is_favoured, DetectorTime now) {
+bool ScatteredBacklog::is_any_stalled(std::span<const ModuleId> modules) const {
+  return has_stalled_ &&
+         std::ranges::any_of(modules, [this](ModuleId module) { return is_stalled_[module.value]; });
+}
+
+bool ScatteredBacklog::has_room(TimeRange window, std::span<const ModuleId> modules, bool is_favoured,
+                                DetectorTime now) {
   now_ = now;
-  const bool fits = windows_ < most_windows + (is_favoured ? most_windows / 4 : 0) || !is_late(window);
+  const int64_t most = most_windows + (is_favoured ? most_windows / 4 : 0);
+  const bool fits = !is_late(window) || windows_[is_any_stalled(modules) ? 1 : 0] < most;
   has_refused_ = has_refused_ || !fits;
   return fits;
 }
 
-void ScatteredBacklog::add(TriggerId id, TimeRange window, size_t modules) {
-  if (is_late(window) &&
-      std::chrono::abs(window.end - std::exchange(last_late_, window.end)) > longest_step) {
-    windows_ += generations_.front()[id] = static_cast<int64_t>(modules);
+bool ScatteredBacklog::surely_has_room(const Sums& sums, DetectorTime now) {
+  now_ = now;
+  return std::ranges::max(windows_) + sums.windows < most_windows ||
+         !is_late({sums.times.begin, sums.times.begin});
+}
+
+bool ScatteredBacklog::surely_has_room(const Sums& sums, std::span<const ModuleId> modules) const {
+  return windows_[is_any_stalled(modules) ? 1 : 0] + sums.windows < most_windows;
+}
+
+void ScatteredBacklog::count(const Rows& rows, int64_t sign) {
+  for (const TriggerRow& row : rows) {
+    windows_[is_any_stalled(row.modules) ? 1 : 0] += sign * std::ssize(row.modules);
   }
 }
 
-/// If the clock has gone back, a trigger may count until its generation ends.
-void ScatteredBacklog::remove(TriggerId id, TimeRange window) {
-  if (!is_late(window)) {
+void ScatteredBacklog::add(const Rows& rows) {
+  const RowSet scattered = rows.where([this](const TriggerRow& row) {
+    return is_late(row.window) &&
+           std::chrono::abs(row.window.end - std::exchange(last_late_, row.window.end)) > longest_step;
+  });
+  if (!scattered.empty()) {
+    Rows counted = rows & scattered;
+    count(counted, 1);
+    counted_.add(std::move(counted), generation_);
+  }
+}
+
+void ScatteredBacklog::remove(const Rows& rows) {
+  if (const RowSet removed = counted_.remove(rows, [](uint64_t /*generation*/) {}); !removed.empty()) {
+    count(rows & removed, -1);
+  }
+}
+
+void ScatteredBacklog::note_stalled(std::vector<bool> is_stalled) {
+  if (is_stalled == is_stalled_) {
     return;
   }
-  for (auto& triggers : generations_) {
-    if (const auto found = triggers.find(id); found != triggers.end()) {
-      windows_ -= found->second;
-      triggers.erase(found);
-      return;
-    }
+  is_stalled_ = std::move(is_stalled);
+  has_stalled_ = std::ranges::count(is_stalled_, true) > 0;
+  windows_ = {};
+  for (const auto& held : counted_.all()) {
+    count(held.rows, 1);
   }
 }
 
@@ -52,10 +84,10 @@ void ScatteredBacklog::review(Instant now) {
   was_refusing_ = now < refused_at_ + shortest_spell;
   if (now >= renewed_at_ + generation) {
     renewed_at_ = now;
-    for (const auto& [id, windows] : generations_.back()) {
-      windows_ -= windows;
+    while (!counted_.empty() && counted_.front().note < generation_) {
+      count(counted_.take_front().rows, -1);
     }
-    generations_.back() = std::exchange(generations_.front(), {});
+    ++generation_;
   }
 }
 

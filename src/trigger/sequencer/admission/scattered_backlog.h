@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
+#include <vector>
 
-#include "core/range.h"
+#include "trigger/model/held_rows.h"
+#include "trigger/model/sums.h"
 
 namespace pluck {
 
@@ -16,31 +16,46 @@ namespace pluck {
 /// the nodes no longer answer. This bound is reached while they are still saved before their claims are due.
 ///
 /// Decisions that are equally late, or catch up after a stall, come in the order of their windows, and do not
-/// count. Nor does a trigger after some seconds, since it then waits for a node that has failed.
+/// count. Nor does a trigger after some seconds, since it then waits for a node that has failed. Until then
+/// the triggers on modules that are *stalled* have a bound of their own, so that they cannot fill the
+/// others'.
 class ScatteredBacklog {
  public:
   /// Once for each module.
   static constexpr int64_t most_windows = 1 << 17;
 
-  /// A favoured decision may go somewhat beyond the bound. Only a trigger that has been through here counts.
-  bool has_room(TimeRange window, bool is_favoured, DetectorTime now);
-  void add(TriggerId id, TimeRange window, size_t modules);
-  void remove(TriggerId id, TimeRange window);
+  explicit ScatteredBacklog(size_t modules) : is_stalled_(modules) {}
+
+  /// A favoured decision may go somewhat beyond the bound. Only triggers that have been through here count.
+  bool has_room(TimeRange window, std::span<const ModuleId> modules, bool is_favoured, DetectorTime now);
+  /// Whether each of them would have room after all the others. With `modules`, only one on those is asked
+  /// for.
+  bool surely_has_room(const Sums& sums, DetectorTime now);
+  bool surely_has_room(const Sums& sums, std::span<const ModuleId> modules) const;
+  void add(const Rows& rows);
+  void remove(const Rows& rows);
   /// Call it every few milliseconds.
   void review(Instant now);
+  /// By module. It matters only while is_filling().
+  void note_stalled(std::vector<bool> is_stalled);
 
+  bool is_filling() const { return windows_[0] + windows_[1] >= most_windows / 2; }
+  bool is_late(TimeRange window) const;
   /// Whether it has turned a decision away just now, as of the last review.
   bool is_refusing() const { return was_refusing_; }
 
  private:
-  bool is_late(TimeRange window) const;
+  bool is_any_stalled(std::span<const ModuleId> modules) const;
+  void count(const Rows& rows, int64_t sign);
 
   DetectorTime now_;
   DetectorTime last_late_;
-  /// The windows of those that count, by trigger. The newer generation is the first.
-  std::array<absl::flat_hash_map<TriggerId, int64_t>, 2> generations_;
+  HeldRows<uint64_t> counted_;  ///< With their generations.
+  uint64_t generation_ = 0;
   Instant renewed_at_;
-  int64_t windows_ = 0;
+  std::vector<bool> is_stalled_;
+  bool has_stalled_ = false;
+  std::array<int64_t, 2> windows_{};  ///< Of the triggers without a stalled module, and of those with one.
   Instant refused_at_ = Instant::min();
   bool has_refused_ = false;
   bool was_refusing_ = false;

@@ -10,7 +10,7 @@
 #include "log/log_scan.h"
 #include "trigger/model/budget.h"
 #include "trigger/model/key_index.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 

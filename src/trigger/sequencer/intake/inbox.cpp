@@ -1,5 +1,7 @@
 #include "trigger/sequencer/intake/inbox.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace pluck {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr int64_t work_per_step = Budget::for_a_loop / 8;
 /// Each session makes the rest of a step longer. With a fixed part, many would leave little time to take
 /// their decisions.
 constexpr int64_t sessions_per_part = 32;
+/// By so much a session may get ahead of the others, for the sake of whole batches.
+constexpr int64_t most_lead = work_per_step;
 /// What an item costs apart from its decisions.
 constexpr uint64_t work_per_item = 16;
 constexpr uint64_t bytes_per_work = 256;
@@ -159,28 +163,97 @@ bool Inbox::take_turns() {
     } else if (budget_.is_spent()) {
       return true;
     } else {
-      take_turn(place.second, queue);
-      next = turns_.upper_bound(place);
+      turn_ = std::max(turn_, queue.turn);
+      const Peer first = first_for(place.second, queue);
+      take_turn(first, queues_.at(first));
+      next = turns_.lower_bound(place);
     }
   }
+  turn_ = last_turn_;
   return false;
+}
+
+Peer Inbox::first_for(Peer peer, const Queue& queue) const {
+  const auto shares_batch = [](const Queue& each) {
+    const auto* portion = std::get_if<Portion>(&each.items.front().what);
+    return portion != nullptr && portion->batch->parts.size() > 1;
+  };
+  if (queue.items.size() == 1 || !shares_batch(queue)) {
+    return peer;
+  }
+  Instant oldest = queue.items.front().arrived;
+  for (auto next = turns_.begin(); next != turns_.end() && next->first <= turn_ + most_lead; ++next) {
+    if (const Queue& other = queues_.at(next->second);
+        other.items.front().arrived < oldest && shares_batch(other) && !hooks_.holds(next->second)) {
+      oldest = other.items.front().arrived;
+      peer = next->second;
+    }
+  }
+  return peer;
 }
 
 void Inbox::take_turn(Peer peer, Queue& queue) {
   const int64_t left_before = budget_.left();
-  budget_.spend(work_per_item);
-  if (pass_on(peer, queue)) {
+  const bool has_rows = prepare(peer, queue);
+  if (const int64_t work = left_before - budget_.left(); !has_rows) {
+    end_turn(peer, queue, work, true);
+  } else {
+    offer_batch(peer, std::get<Portion>(queue.items.front().what).batch, work);
+  }
+}
+
+void Inbox::offer_batch(Peer peer, SharedBatch batch, int64_t work_so_far) {
+  absl::InlinedVector<Offer, 4> offers;
+  absl::InlinedVector<Queue*, 4> queues;
+  for (const Batch::Part& part : batch->parts) {
+    const auto found = queues_.find(part.session);
+    if (found == queues_.end() || found->second.items.empty()) {
+      continue;
+    }
+    Queue& queue = found->second;
+    const auto* portion = std::get_if<Portion>(&queue.items.front().what);
+    if (portion != nullptr && portion->batch == batch &&
+        (part.session == peer || (queue.turn <= turn_ + most_lead && !hooks_.holds(part.session)))) {
+      offers.push_back({portion->part, backlog_of(queue)});
+      queues.push_back(&queue);
+    }
+  }
+  const auto part_of = [&](size_t index) -> Batch::Part& {
+    return std::get<Portion>(queues[index]->items.front().what).part;
+  };
+  int64_t common_work = budget_.left();
+  hooks_.on_batch(batch, offers);
+  common_work -= budget_.left();
+  int64_t rows = 0;
+  for (size_t index = 0; index < offers.size(); ++index) {
+    rows += offers[index].part.begin - part_of(index).begin;
+    common_work -= offers[index].work;
+  }
+  for (size_t index = 0; index < offers.size(); ++index) {
+    const auto& [part, backlog, own_work] = offers[index];
+    const int64_t taken = part.begin - std::exchange(part_of(index).begin, part.begin);
+    end_turn(part.session, *queues[index],
+             own_work + common_work * taken / std::max<int64_t>(rows, 1) +
+                 (part.session == peer ? work_so_far : 0),
+             part.begin == part.end);
+  }
+}
+
+void Inbox::end_turn(Peer peer, Queue& queue, int64_t work, bool is_item_done) {
+  uint64_t own_work = work_per_item;
+  if (is_item_done) {
     const Item& item = queue.items.front();
     stays_.add(world_.now() - item.arrived);
     queue.bytes -= item.room;
     bytes_ -= item.room;
-    budget_.spend(item.room / bytes_per_work);
+    own_work += item.room / bytes_per_work;
     queue.items.pop_front();
     queue.detached -= std::min<size_t>(queue.detached, 1);
   }
+  budget_.spend(own_work);
   turns_.erase({queue.turn, peer});
-  turn_ = std::max(turn_, queue.turn);
-  queue.turn = turn_ + (left_before - budget_.left());
+  queue.turn = std::max(turn_, queue.turn) + work + static_cast<int64_t>(own_work);
+  last_turn_ = std::max(last_turn_, queue.turn);
   if (!queue.items.empty()) {
     turns_.emplace(queue.turn, peer);
   }
@@ -206,14 +279,14 @@ bool Inbox::make_batch(Peer peer, Queue& queue) {
   return true;
 }
 
-bool Inbox::pass_on(Peer peer, Queue& queue) {
+bool Inbox::prepare(Peer peer, Queue& queue) {
   const auto first = [&]() -> auto* { return &queue.items.front().what; };
   if (const auto* message = std::get_if<Message>(first())) {
     if (!dispatch<Excess>(*message, [&](const Excess& excess) { hooks_.on_excess(peer, excess); }) &&
         !dispatch<Command>(*message, [&](const Command& command) { hooks_.on_command(peer, command); })) {
       hooks_.on_malformed(peer);
     }
-    return true;
+    return false;
   }
   if (const auto* made = std::get_if<Portion>(first());
       made != nullptr && made->batch->settings != settings()) {
@@ -221,11 +294,9 @@ bool Inbox::pass_on(Peer peer, Queue& queue) {
   }
   if (std::holds_alternative<Submissions>(*first()) && !make_batch(peer, queue)) {
     hooks_.on_malformed(peer);
-    return true;
+    return false;
   }
-  auto& [batch, part, waited, next_waited, crowds] = std::get<Portion>(*first());
-  part.begin = hooks_.on_batch(*batch, part, backlog_of(queue));
-  return part.begin == part.end;
+  return true;
 }
 
 }  // namespace pluck

@@ -28,6 +28,9 @@ namespace pluck {
 /// The sessions that have something waiting get equal parts of the thread: the next turn goes to the one that
 /// has spent least of the budget, and an idle one saves nothing up. So one that asks little waits for no
 /// other's backlog, not even in the same batch.
+///
+/// A batch costs less whole than in parts. So a turn takes the other sessions of its batch along, if that is
+/// their oldest item and they are not far ahead, and sessions with a backlog let the oldest batch go first.
 class Inbox {
  public:
   /// How far behind the leader is with one session.
@@ -39,12 +42,21 @@ class Inbox {
     bool crowds = false;
   };
 
+  /// One session's oldest rows.
+  struct Offer {
+    Batch::Part part;
+    Backlog backlog;
+    /// What was spent on these rows alone. The rest of a turn's work is shared out by the rows taken.
+    int64_t work = 0;
+  };
+
   struct Hooks {
     std::function<std::shared_ptr<const RunSettings>()> settings;
     /// Whether the session's items must wait for now.
     std::function<bool(Peer)> holds;
-    /// Takes rows from the front of the part, and returns the first that is left.
-    std::function<uint32_t(const Batch&, Batch::Part, Backlog)> on_batch;
+    /// Takes rows from the fronts of the parts, and moves their beginnings. The offers are ascending and of
+    /// different sessions, none of which is held. Without a backlog they are the whole batch.
+    std::function<void(const SharedBatch&, std::span<Offer>)> on_batch;
     std::function<void(Peer, const Excess&)> on_excess;
     std::function<void(Peer, const Command&)> on_command;
     std::function<void(Peer)> on_malformed;
@@ -91,11 +103,15 @@ class Inbox {
   void turn_back(Queue& queue, Item& item);
   void detach(Queue& queue);
   bool take_turns();
+  /// The session that goes when it is this one's turn.
+  Peer first_for(Peer peer, const Queue& queue) const;
   void take_turn(Peer peer, Queue& queue);
+  void offer_batch(Peer peer, SharedBatch batch, int64_t work_so_far);
+  void end_turn(Peer peer, Queue& queue, int64_t work, bool is_item_done);
   /// Puts a batch of the first item's decisions in front. False if they are malformed.
   bool make_batch(Peer peer, Queue& queue);
-  /// False if some of the first item is left.
-  bool pass_on(Peer peer, Queue& queue);
+  /// Makes a Portion of the first item, or else passes it on and returns false.
+  bool prepare(Peer peer, Queue& queue);
 
   World& world_;
   const Config& config_;
@@ -103,7 +119,8 @@ class Inbox {
   Hooks hooks_;
   absl::node_hash_map<Peer, Queue> queues_;
   absl::btree_set<std::pair<int64_t, Peer>> turns_;  ///< Of the queues that have items.
-  int64_t turn_ = 0;                                 ///< The highest that has been taken.
+  int64_t turn_ = 0;                                 ///< The highest that has come up.
+  int64_t last_turn_ = 0;  ///< The highest of any queue. Once nobody waits, nobody is ahead.
   size_t bytes_ = 0;
   Instant reviewed_at_{};
   Instant held_up_at_{};

@@ -1,5 +1,6 @@
 #include "trigger/sequencer/intake/judge.h"
 
+#include "core/limit.h"
 #include "format/own_refusals_message.h"
 #include "log/selection.h"
 #include "trigger/model/prefetch.h"
@@ -16,6 +17,9 @@ constexpr int64_t work_per_turn = Budget::for_a_loop / 16;
 constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;
 constexpr uint64_t judgments_per_acceptance = 4;
 constexpr size_t traces_per_work = 8;
+/// Only the simulator checks the rows of a batch that is taken whole. After so many times so many of them it
+/// also flushes, so that the check knows of all earlier rows.
+constexpr Limit rows_between_exact_checks{"rows between exact checks of a whole batch", 1U << 16};
 
 const Refusal& over_its_share() {
   static const Refusal refusal{RefusalReason::busy, "client backlog"};
@@ -24,12 +28,13 @@ const Refusal& over_its_share() {
 
 }  // namespace
 
-Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-             Throttle& throttle, Reprieve& reprieve, const RunControl& runs, Admission& admission,
-             const ModuleWatch& modules, Budget& budget, Hooks hooks)
+Judge::Judge(const TriggerContext& context, KeyIndex& keys, Numbering& numbering, LogWriter& log,
+             Sessions& sessions, Throttle& throttle, Reprieve& reprieve, const RunControl& runs,
+             Admission& admission, const ModuleWatch& modules, Budget& budget, Hooks hooks)
     : world_(context.world),
       config_(context.config),
       keys_(keys),
+      numbering_(numbering),
       log_(log),
       sessions_(sessions),
       throttle_(throttle),
@@ -43,7 +48,8 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       old_decisions_(world_, whole_log_, keys, budget,
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); },
-                      .on_no_room = [this](Peer session) { sessions_.close(session); }}) {}
+                      .on_no_room = [this](Peer session) { sessions_.close(session); }}),
+      all_modules_(sequential_modules(config_.detector.modules, config_.detector, 0)) {}
 
 bool Judge::step(DetectorTime now) {
   now_ = now;
@@ -78,15 +84,98 @@ bool Judge::holds(Peer peer) const {
          (awaiting != awaiting_room_.end() && admission_.awaits_room(awaiting->second));
 }
 
-uint32_t Judge::on_batch(const Batch& batch, Batch::Part part, Inbox::Backlog backlog) {
-  const auto [peer, first, end] = part;
-  const bool has_waited = awaiting_room_.erase(peer) > 0;
+void Judge::on_batch(const SharedBatch& batch, std::span<Inbox::Offer> offers) {
+  const std::optional<TimeRange> timely = times_for_whole(*batch);
+  const uint64_t before = last_number();
+  for (Inbox::Offer& offer : offers) {
+    offer.work = budget_.left();
+    offer.part.begin = judge_part(*batch, offer, timely);
+    offer.work -= budget_.left();
+  }
+  if (timely) {
+    note_numbered(*batch->sums, last_number() - before);
+  }
+}
+
+/// The terms stand for those of reason_to_refuse() and may_be_from_lost_tail().
+std::optional<TimeRange> Judge::times_for_whole(const Batch& batch) {
+  const LogState& state = log_.state();
+  if (!batch.sums || state.phase != RunPhase::running || last_number() + batch.size() > max_trigger_number ||
+      !modules_.clocks_of(all_modules_, now_).empty()) {
+    return std::nullopt;
+  }
+  const Cohort cohort = numbering_.cohort();
+  if (numbering_.unflushed() == 0 || !admission_.surely_takes(unflushed_ + *batch.sums, cohort, now_)) {
+    if (!admission_.surely_takes(*batch.sums, cohort, now_)) {
+      return std::nullopt;
+    }
+    if (numbering_.unflushed() > 0) {
+      numbering_.flush();
+      return times_for_whole(batch);
+    }
+  }
+  return TimeRange{std::max(admission_.reach(now_), state.salvaged_at.value_or(DetectorTime{})),
+                   now_ + max_lead + lead_tolerance};
+}
+
+bool Judge::take(const Batch& batch, uint32_t row, Peer session) {
+  const TimeRange window = batch.windows[row];
+  if ((window.end > now_ && !hooks_.can_plan(window.end, {})) ||
+      !keys_.add_if_surely_new(batch.ids[row], numbering_.next(), batch.fingerprints[row])) {
+    return false;
+  }
+  if (Limit::shrink != nullptr) [[unlikely]] {
+    check_taken(batch, row);
+  }
+  budget_.spend_on_trigger(batch.count_modules_of(row));
+  numbering_.add(batch, row, session, false);
+  return true;
+}
+
+/// Until a session's late backlog has gone, its credit lets it send nothing new. So that has to be quick.
+bool Judge::refuse_as_late(const Batch& batch, uint32_t row, Peer session) {
+  const DecisionId& id = batch.ids[row];
+  if (batch.traits[row].share > 0 || !keys_.is_surely_new(id.t, trace_of(id.hash))) {
+    return false;
+  }
+  budget_.spend(1);
+  ++too_many_;
+  refuse({session, batch.tags[row]}, over_its_share());
+  return true;
+}
+
+void Judge::check_taken(const Batch& batch, uint32_t row) {
+  Candidate candidate = row_of(batch, row);
+  select_in_turn(candidate);
+  PLUCK_CHECK(hooks_.can_plan(candidate.window.end, candidate.modules));
+  if (++checked_rows_ % (rows_between_exact_checks() * rows_between_exact_checks()) == 0) {
+    numbering_.flush();
+  }
+  const auto is_acceptable = [&] {
+    const std::optional<Refusal> refusal = reason_to_refuse(candidate, false);
+    // The flush may have used up the time for planning, which each row is asked about anyway.
+    return (!refusal || *refusal == over_its_share()) && !may_be_from_lost_tail(candidate, std::nullopt) &&
+           !admission_.awaits_room(admission_.bytes_of(candidate));
+  };
+  if (!is_acceptable()) {
+    admission_.count_exactly();
+    PLUCK_CHECK(is_acceptable());
+  }
+}
+
+void Judge::note_numbered(const Sums& sums, uint64_t triggers) {
+  unflushed_ = numbering_.unflushed() <= triggers ? sums : triggers > 0 ? unflushed_ + sums : unflushed_;
+}
+
+uint32_t Judge::judge_part(const Batch& batch, const Inbox::Offer& offer, std::optional<TimeRange> timely) {
+  const auto [peer, first, end] = offer.part;
+  const bool has_waited = !awaiting_room_.empty() && awaiting_room_.erase(peer) > 0;
   if (!sessions_.is_open(peer)) {
     sessions_.close(peer);
     return end;
   }
   Throttle::Account& account = throttle_.account_of(peer);
-  is_late_ = throttle_.is_late(account, backlog);
+  is_late_ = throttle_.is_late(account, offer.backlog);
   too_many_ = 0;
   const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
   // The rows beyond the part are those of the next sessions, whose turns are likely to follow.
@@ -97,9 +186,19 @@ uint32_t Judge::on_batch(const Batch& batch, Batch::Part part, Inbox::Backlog ba
   uint32_t row = first;
   for (; row < end && (row == first || budget_.left() > last_unit); ++row) {
     prefetch_key(row + prefetch_distance);
+    const Batch::Traits& traits = batch.traits[row];
+    const bool is_modest = row == first && has_waited
+                               ? throttle_.is_modest(peer)
+                               : account.count(traits, batch.samples[row], batch.count_modules_of(row));
+    const bool is_plain = timely && traits.validity == Validity::valid &&
+                          lies_within(batch.windows[row], *timely) &&
+                          !(is_modest && admission_.is_any_behind());
+    if (is_plain && (is_late_ ? refuse_as_late(batch, row, peer) : take(batch, row, peer))) {
+      continue;
+    }
     Candidate candidate = row_of(batch, row);
-    candidate.is_modest = row == first && has_waited ? throttle_.is_modest(peer) : account.count(candidate);
-    if (!judge({peer, batch.tags[row]}, candidate, Turn::first)) {
+    candidate.is_modest = is_modest;
+    if (!judge({peer, batch.tags[row]}, candidate, Turn::first, {&batch, row})) {
       awaiting_room_[peer] = admission_.bytes_of(candidate);
       break;
     }
@@ -163,16 +262,25 @@ void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) 
   }
 }
 
-bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
+void Judge::select_in_turn(Candidate& candidate) const {
+  if (candidate.sequential > 0) {
+    candidate.modules = sequential_modules(candidate.sequential, config_.detector, numbering_.cursor());
+  }
+}
+
+/// Triggers that are not flushed only take room, so they cannot turn a refusal into an acceptance.
+bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn, Origin origin) {
   if (candidate.validity == Validity::malformed) {
     refuse(waiter, {RefusalReason::invalid, candidate.problem});
     return true;
   }
-  if (candidate.sequential > 0) {
-    candidate.modules = sequential_modules(candidate.sequential, config_.detector, log_.state().cursor);
-  }
+  select_in_turn(candidate);
   budget_.spend((Budget::per_trigger + candidate.modules.size()) / judgments_per_acceptance);
   const KeyIndex::Entry* known = keys_.find(candidate.id);
+  // A conflict waits for the commit of the page that has the other decision.
+  if (candidate.is_dump || (known != nullptr && !known->matches(candidate.fingerprint))) {
+    numbering_.flush();
+  }
   if (known != nullptr && known->matches(candidate.fingerprint)) {
     hooks_.on_retry(waiter, *known);
   } else if (known == nullptr && turn != Turn::searched && !keys_.rules_out(candidate.id)) {
@@ -190,11 +298,30 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
              admission_.awaits_room(admission_.bytes_of(candidate))) {
     return turn != Turn::first &&
            on_no_room(waiter, candidate, {RefusalReason::busy, "backlog is full"}, turn);
+  } else if (numbering_.unflushed() > 0 &&
+             !admission_.surely_follows(unflushed_, candidate, numbering_.cohort())) {
+    numbering_.flush();
+    return judge(waiter, candidate, turn, origin);
   } else {
-    budget_.spend_on_trigger(candidate.modules.size());
-    hooks_.on_accept(waiter, candidate);
+    accept(waiter, candidate, origin);
   }
   return true;
+}
+
+void Judge::accept(Waiter waiter, const Candidate& candidate, Origin origin) {
+  budget_.spend_on_trigger(candidate.modules.size());
+  if (candidate.is_dump) {
+    hooks_.on_dump(waiter, candidate);
+    return;
+  }
+  keys_.add(candidate.id, numbering_.next(), candidate.fingerprint);
+  const bool overtakes = admission_.overtakes(candidate);
+  if (origin.batch != nullptr) {
+    numbering_.add(*origin.batch, origin.row, waiter.session, overtakes);
+  } else {
+    numbering_.add(waiter, candidate, overtakes);
+  }
+  note_numbered(sums_of(candidate), 1);
 }
 
 bool Judge::on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn) {
@@ -236,7 +363,8 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
     return hooks_.check_dump(candidate, clock);
   }
   std::optional<Refusal> refusal = admission_.check(candidate, clock);
-  const bool lacks_time = is_late_ || (!candidate.is_modest && !hooks_.can_plan(candidate));
+  const bool lacks_time =
+      is_late_ || (!candidate.is_modest && !hooks_.can_plan(candidate.window.end, candidate.modules));
   if (!refusal && lacks_time && !admission_.has_own_room(candidate.share)) {
     ++too_many_;
     return over_its_share();
@@ -249,7 +377,7 @@ std::optional<Refusal> Judge::refusal_by_phase() const {
   if (state.phase == RunPhase::paused) {
     return Refusal{RefusalReason::paused, "the run is paused"};
   }
-  if (state.phase != RunPhase::running || state.counts.accepted == max_trigger_number) {
+  if (state.phase != RunPhase::running || last_number() == max_trigger_number) {
     return Refusal{RefusalReason::no_run, "no run is taking triggers"};
   }
   return std::nullopt;

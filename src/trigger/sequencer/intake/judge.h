@@ -13,27 +13,31 @@
 #include "trigger/sequencer/intake/reprieve.h"
 #include "trigger/sequencer/intake/sessions.h"
 #include "trigger/sequencer/intake/throttle.h"
+#include "trigger/sequencer/numbering.h"
 
 namespace pluck {
 
 /// Finds each decision to be a retry, a refusal or a new trigger. No decision is refused or accepted until it
 /// is known not to be a retry (T3): one that may have been in a hole or a lost tail ends in `unknown`. None
 /// is judged once its session has ended (T1).
+///
+/// Nearly always a batch's sums show that all its rows have room. It is then taken *whole*: a row that is
+/// timely and has a new key gets its number, and is asked nothing else. Any other row is judged by itself.
 class Judge {
  public:
   struct Hooks {
-    /// Must add the decision to the KeyIndex.
-    std::function<void(Waiter, Candidate&)> on_accept;
+    /// Must number the dump, and add it to the KeyIndex.
+    std::function<void(Waiter, const Candidate&)> on_dump;
     std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
-    /// Whether the leader will have time to plan it when its window ends.
-    std::function<bool(const Candidate&)> can_plan;
+    /// Whether the leader will have time to plan a trigger on these modules whose window ends then.
+    std::function<bool(DetectorTime, std::span<const ModuleId>)> can_plan;
     /// In place of Admission::check().
     std::function<std::optional<Refusal>(const Candidate&, DetectorTime)> check_dump;
   };
 
-  Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,
-        Reprieve& reprieve, const RunControl& runs, Admission& admission, const ModuleWatch& modules,
-        Budget& budget, Hooks hooks);
+  Judge(const TriggerContext& context, KeyIndex& keys, Numbering& numbering, LogWriter& log,
+        Sessions& sessions, Throttle& throttle, Reprieve& reprieve, const RunControl& runs,
+        Admission& admission, const ModuleWatch& modules, Budget& budget, Hooks hooks);
 
   /// Sets the time for the batches that follow, and attends to the decisions that wait for the log, with
   /// a small budget of their own. True if they have used it up.
@@ -43,8 +47,9 @@ class Judge {
   /// Whether the session's decisions must wait: it has many that wait for the log, or its next one waits for
   /// its room on the disks to be allocated.
   bool holds(Peer peer) const;
-  /// Judges one turn's worth, from the front of the part. Returns the first row that is left.
-  uint32_t on_batch(const Batch& batch, Batch::Part part, Inbox::Backlog backlog);
+  /// Judges one turn's worth from the front of each part, as in Inbox::Hooks. It may leave triggers
+  /// unflushed.
+  void on_batch(const SharedBatch& batch, std::span<Inbox::Offer> offers);
   void on_excess(Peer peer, const Excess& excess);
   void on_own_refusals(Peer peer, uint32_t decisions);
   const std::vector<RefusalTally>& refusals() const { return tallies_; }
@@ -65,10 +70,29 @@ class Judge {
     last_chance
   };
 
+  /// Where a decision lies, if that is in a batch.
+  struct Origin {
+    const Batch* batch;
+    uint32_t row;
+  };
+
+  /// If the batch can be taken whole: the times within which a window is timely.
+  std::optional<TimeRange> times_for_whole(const Batch& batch);
+  /// Returns the first row that is left. `timely` is as from times_for_whole().
+  uint32_t judge_part(const Batch& batch, const Inbox::Offer& offer, std::optional<TimeRange> timely);
+  // For a valid and timely row of a batch that is taken whole. False if it must be judged by itself.
+  bool take(const Batch& batch, uint32_t row, Peer session);
+  bool refuse_as_late(const Batch& batch, uint32_t row, Peer session);
+  void check_taken(const Batch& batch, uint32_t row);
+  void accept(Waiter waiter, const Candidate& candidate, Origin origin);
+  /// So many triggers within these sums have just been numbered.
+  void note_numbered(const Sums& sums, uint64_t triggers);
+  uint64_t last_number() const { return log_.state().counts.accepted + numbering_.unflushed(); }
+  void select_in_turn(Candidate& candidate) const;
   Candidate read_again(ByteView decision);
   void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
   /// False if the caller must keep it, since it waits for its room.
-  bool judge(Waiter waiter, Candidate& candidate, Turn turn);
+  bool judge(Waiter waiter, Candidate& candidate, Turn turn, Origin origin = {});
   /// The same, for one that admission has turned away.
   bool on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
@@ -83,6 +107,7 @@ class Judge {
   World& world_;
   const Config& config_;
   KeyIndex& keys_;
+  Numbering& numbering_;
   LogWriter& log_;
   Sessions& sessions_;
   Throttle& throttle_;
@@ -94,6 +119,9 @@ class Judge {
   Hooks hooks_;
   WholeLog whole_log_;
   OldDecisions old_decisions_;
+  ModuleList all_modules_;
+  Sums unflushed_;  ///< At least those of the triggers that Admission has not seen yet, while there are any.
+  uint64_t checked_rows_ = 0;
   Refused refused_;
   std::vector<RefusalTally> tallies_ =
       std::vector<RefusalTally>(static_cast<size_t>(last_of(RefusalReason{})) + 1);

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "trigger/model/budget.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 

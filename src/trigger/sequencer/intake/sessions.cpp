@@ -1,11 +1,12 @@
 #include "trigger/sequencer/intake/sessions.h"
 
 #include "format/pace_messages.h"
+#include "trigger/porter/reception.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t answers_per_message = 16384;
+constexpr size_t tags_per_refusal = 16384;
 /// That makes 25,000 messages a second each way, which take the porters half a core.
 constexpr Duration interval_per_session = 40us;
 constexpr Duration pace_review_interval = 20ms;
@@ -76,12 +77,22 @@ bool Sessions::expect_answers(Peer peer, size_t count) {
   return session != nullptr && (session->unanswered += count) <= max_open_decisions;
 }
 
+void Sessions::tell_accepted(const Rows& rows) {
+  if (!rows.empty()) {
+    untold_.push_back({rows});
+  }
+}
+
+void Sessions::tell_saved(const Rows& rows, RowSet complete) {
+  if (!rows.empty()) {
+    news_due_ = {};
+    untold_.push_back({rows, true, complete});
+  }
+}
+
 void Sessions::tell_accepted(Waiter waiter, TriggerId trigger) {
   if (Session* session = find_for_news(waiter.session)) {
     session->answers.accepted.push_back({waiter.tag, trigger});
-    if (count_of(session->answers) >= answers_per_message) {
-      send_answers(waiter.session, *session);
-    }
   }
 }
 
@@ -90,9 +101,6 @@ void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
     --session->unanswered;
     news_due_ = {};
     session->answers.saved.push_back({waiter.tag, trigger, complete});
-    if (count_of(session->answers) >= answers_per_message) {
-      send_answers(waiter.session, *session);
-    }
   }
 }
 
@@ -100,9 +108,6 @@ void Sessions::tell_unknown(Waiter waiter) {
   if (Session* session = find_for_news(waiter.session)) {
     --session->unanswered;
     session->answers.unknown.push_back(waiter.tag);
-    if (count_of(session->answers) >= answers_per_message) {
-      send_answers(waiter.session, *session);
-    }
   }
 }
 
@@ -117,7 +122,7 @@ void Sessions::refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& 
   std::vector<HeldRefusals>& held = session->held;
   if (held.empty() || held.back().mark != mark || held.back().counted.run != counted.run ||
       held.back().answer.reason != refusal.reason || held.back().answer.detail != refusal.detail ||
-      held.back().answer.tags.size() >= answers_per_message) {
+      held.back().answer.tags.size() >= tags_per_refusal) {
     held.push_back({mark, {refusal.reason, refusal.detail}, {counted.run}});
   }
   held.back().counted.count += counted.count;
@@ -151,22 +156,61 @@ Instant Sessions::step() {
     return news_due_;
   }
   news_due_ = now + interval_;
+  send_news();
+  if (now >= heartbeat_due_) {
+    send_heartbeats(now);
+  }
+  return heartbeat_due_;
+}
+
+/// A session gets its Porter between two steps, so all its answers of one step go the same way.
+News& Sessions::news_for(Peer peer) {
+  News* const news = reception_ == nullptr ? nullptr : reception_->news_for(peer);
+  return news != nullptr ? *news : own_news_;
+}
+
+/// A session's rows mostly follow each other.
+void Sessions::share_out(const RowsAnswer& answer) {
+  const Rows& rows = answer.rows;
+  absl::InlinedVector<std::pair<News*, RowSet>, 4> shares;
+  for (auto place = rows.set().begin(); place != RowSet::end();) {
+    const Peer peer = rows[*place].waiter.session;
+    RowSet run;
+    for (; place != RowSet::end() && rows[*place].waiter.session == peer; ++place) {
+      run.add(*place);
+    }
+    if (Session* session = find(peer)) {
+      session->unanswered -= answer.is_saved ? run.size() : 0;
+      News* const news = &news_for(peer);
+      const auto share = std::ranges::find(shares, news, &std::pair<News*, RowSet>::first);
+      (share == shares.end() ? shares.emplace_back(news, RowSet()) : *share).second |= run;
+    }
+  }
+  for (const auto& [news, set] : shares) {
+    news->of_rows.push_back({rows & set, answer.is_saved, answer.complete});
+  }
+}
+
+void Sessions::send_news() {
+  for (const RowsAnswer& answer : untold_) {
+    share_out(answer);
+  }
+  untold_.clear();
   std::erase_if(with_news_, [&](Peer peer) {
     Session* session = find(peer);
     if (session == nullptr) {
       return true;
     }
-    release_refusals(peer, *session);
-    if (now < session->heartbeat_due && count_of(session->answers) > 0) {
-      send_answers(peer, *session);
+    release_refusals(*session);
+    if (count_of(session->answers) > 0) {
+      news_for(peer).others.emplace_back(peer, std::exchange(session->answers, {}));
     }
     session->has_news = !session->held.empty();
     return !session->has_news;
   });
-  if (now >= heartbeat_due_) {
-    send_heartbeats(now);
+  if (!own_news_.empty()) {
+    writer_.send(std::exchange(own_news_, {}));
   }
-  return heartbeat_due_;
 }
 
 /// It falls only by halves, so that it is seldom told.
@@ -191,7 +235,7 @@ void Sessions::send_heartbeats(Instant now) {
   heartbeat_due_ = never;
   for (auto& [peer, session] : sessions_) {
     if (now >= session.heartbeat_due) {
-      send_answers(peer, session);
+      world_.send(peer, Answers{});
       session.heartbeat_due = now + session_heartbeat;
       if (session.hello.wants_busy_state) {
         world_.send(peer, session.busy);
@@ -201,12 +245,11 @@ void Sessions::send_heartbeats(Instant now) {
   }
 }
 
-void Sessions::release_refusals(Peer peer, Session& session) {
+void Sessions::release_refusals(Session& session) {
   // Beats only rise along the list, so nothing is due until the first is confirmed.
   if (session.held.empty() || !log_.has_reached({.beat = session.held.front().mark.beat})) {
     return;
   }
-  size_t gathered = 0;
   for (HeldRefusals& held : std::exchange(session.held, {})) {
     if (!log_.has_reached(held.mark)) {
       session.held.push_back(std::move(held));
@@ -214,21 +257,8 @@ void Sessions::release_refusals(Peer peer, Session& session) {
     }
     log_.settle_refusals(held.counted, true);
     session.unanswered -= held.answer.tags.size();
-    gathered += held.answer.tags.size();
     session.answers.refused.push_back(std::move(held.answer));
-    if (gathered >= answers_per_message) {
-      send_answers(peer, session);
-      gathered = 0;
-    }
   }
-}
-
-void Sessions::send_answers(Peer peer, Session& session) {
-  world_.send(peer, session.answers);
-  session.answers.accepted.clear();
-  session.answers.saved.clear();
-  session.answers.refused.clear();
-  session.answers.unknown.clear();
 }
 
 }  // namespace pluck

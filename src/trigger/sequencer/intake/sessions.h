@@ -9,7 +9,8 @@
 
 #include "format/trigger_messages.h"
 #include "trigger/commit/log_writer.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
+#include "trigger/porter/answer_writer.h"
 
 namespace pluck {
 
@@ -21,13 +22,15 @@ struct Refusal {
 };
 
 /// The leader's clients, and the answers on their way to them. Answers for a session that has ended are
-/// dropped: its client asks again.
+/// dropped: its client asks again. Each Porter gets the Rows that have waiters of its own, and makes the
+/// answers from them.
 ///
 /// While many sessions have open decisions, all are asked to space their batches, and `accepted` is spaced as
 /// far. Final answers come with the commits, which are spaced already.
 class Sessions {
  public:
-  Sessions(World& world, LogWriter& log) : world_(world), log_(log) {}
+  Sessions(const TriggerContext& context, LogWriter& log)
+      : world_(context.world), reception_(context.reception), log_(log) {}
   /// Closes them all, so that no session outlives its epoch.
   ~Sessions();
   Sessions(const Sessions&) = delete;
@@ -42,7 +45,9 @@ class Sessions {
   /// many.
   bool expect_answers(Peer peer, size_t count);
 
-  // Only for what is committed.
+  // Only for what is committed. Rows are told to their own waiters.
+  void tell_accepted(const Rows& rows);
+  void tell_saved(const Rows& rows, RowSet complete);
   void tell_accepted(Waiter waiter, TriggerId trigger);
   void tell_saved(Waiter waiter, TriggerId trigger, bool complete);
   void tell_unknown(Waiter waiter);
@@ -61,7 +66,7 @@ class Sessions {
   struct Session {
     Hello hello;
     size_t unanswered = 0;
-    Answers answers;
+    Answers answers;  ///< Those that are not of Rows.
     std::vector<HeldRefusals> held;
     BusyState busy;
     Instant heartbeat_due;
@@ -74,11 +79,17 @@ class Sessions {
   Session* find_for_news(Peer peer);
   void send_heartbeats(Instant now);
   void review_pace(Instant now);
-  void release_refusals(Peer peer, Session& session);
-  void send_answers(Peer peer, Session& session);
+  void release_refusals(Session& session);
+  News& news_for(Peer peer);
+  void share_out(const RowsAnswer& answer);
+  void send_news();
 
   World& world_;
+  Reception* reception_;
   LogWriter& log_;
+  AnswerWriter writer_{world_};
+  News own_news_;  ///< For the sessions that have no Porter.
+  std::vector<RowsAnswer> untold_;
   std::map<Peer, Session> sessions_;
   absl::flat_hash_map<Peer, Session*> index_;
   std::vector<Peer> with_news_;    ///< So that a step does not visit all.

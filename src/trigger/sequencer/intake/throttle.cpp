@@ -36,10 +36,26 @@ Throttle::Throttle(World& world, const Config& config, const Inbox& inbox)
     : world_(world), config_(config), inbox_(inbox), reviewed_at_(world.now()), saved_at_(reviewed_at_) {}
 
 Throttle::Account& Throttle::account_of(Peer peer) {
-  Account& account = accounts_[peer];
-  account.judged_.resize(config_.shares.size() + 1);
-  account.modest_below_ = modest_below_;
-  return account;
+  Account*& account = index_[peer];
+  if (account == nullptr) {
+    account = &accounts_[peer];
+    account->judged_.resize(config_.shares.size() + 1);
+  }
+  account->modest_below_ = modest_below_;
+  return *account;
+}
+
+void Throttle::on_close(Peer peer) {
+  index_.erase(peer);
+  accounts_.erase(peer);
+}
+
+void Throttle::count_saved(const Rows& rows) {
+  double saved = 0;
+  for (const TriggerRow& row : rows) {
+    saved += weight_of(row.samples, row.modules.size());
+  }
+  newly_saved_ += saved;
 }
 
 bool Throttle::is_late(const Account& account, Inbox::Backlog backlog) const {
@@ -47,8 +63,8 @@ bool Throttle::is_late(const Account& account, Inbox::Backlog backlog) const {
 }
 
 bool Throttle::is_modest(Peer peer) const {
-  const auto found = accounts_.find(peer);
-  return found != accounts_.end() && found->second.is_modest();
+  const auto found = index_.find(peer);
+  return found != index_.end() && found->second->is_modest();
 }
 
 void Throttle::count_late(Account& account, size_t count) {

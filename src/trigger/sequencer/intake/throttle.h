@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "trigger/model/candidate.h"
-#include "trigger/model/trigger.h"
+#include "trigger/model/rows.h"
 #include "trigger/sequencer/intake/inbox.h"
 
 namespace pluck {
@@ -27,10 +28,10 @@ class Throttle {
   class Account {
    public:
     /// Counts a decision that came in full, and says whether the session is still modest.
-    bool count(const Candidate& candidate) {
+    bool count(const Batch::Traits& traits, SampleRange samples, size_t modules) {
       ++submitted_;
-      ++judged_[candidate.share];
-      asked_ += candidate.is_dump ? 0 : weight_of(candidate.samples, candidate.modules);
+      ++judged_[traits.share];
+      asked_ += traits.is_dump ? 0 : weight_of(samples, modules);
       return is_modest();
     }
 
@@ -56,7 +57,7 @@ class Throttle {
   Throttle(World& world, const Config& config, const Inbox& inbox);
 
   Account& account_of(Peer peer);
-  void on_close(Peer peer) { accounts_.erase(peer); }
+  void on_close(Peer peer);
   bool is_late(const Account& account, Inbox::Backlog backlog) const;
   /// False for a session that has never submitted.
   bool is_modest(Peer peer) const;
@@ -65,7 +66,7 @@ class Throttle {
   void count_late(Account& account, size_t count);
   /// Counts an Excess, of which this many decisions were refused as busy.
   void count_excess(Account& account, size_t refused);
-  void count_saved(const Trigger& trigger) { newly_saved_ += weight_of(trigger.samples, trigger.modules); }
+  void count_saved(const Rows& rows);
 
   /// Call it every few milliseconds, with the wait that a trigger has ahead of it after the inbox. A leader
   /// that is held up lifts the credits, as a new one would: its clients have gathered more than any credit
@@ -75,8 +76,8 @@ class Throttle {
   bool is_dead_time() const { return is_dead_time_; }
 
  private:
-  static double weight_of(SampleRange samples, const ModuleList& modules) {
-    return static_cast<double>(samples.size() + 1) * static_cast<double>(modules.size());
+  static double weight_of(SampleRange samples, size_t modules) {
+    return static_cast<double>(samples.size() + 1) * static_cast<double>(modules);
   }
 
   void review_credit(Peer peer, Account& account, Duration patience, bool is_held_up);
@@ -87,6 +88,7 @@ class Throttle {
   const Config& config_;
   const Inbox& inbox_;
   std::map<Peer, Account> accounts_;
+  absl::flat_hash_map<Peer, Account*> index_;
   Instant reviewed_at_;
   Instant saved_at_;
   std::optional<Instant> refused_at_;

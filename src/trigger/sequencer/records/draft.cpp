@@ -39,41 +39,59 @@ std::vector<Gap> missing_in_both(const std::vector<Gap>& first, const std::vecto
 
 }  // namespace
 
-void Draft::join(KeptPacks&& piece_packs, std::vector<Gap> piece_missing) {
-  add_packs(packs, std::move(piece_packs));
-  if (awaits == Awaits::returned_links) {
-    tidy(piece_missing);
-    missing = missing_in_both(missing, piece_missing, links);
-  } else if (!piece_missing.empty()) {
-    piece_missing.insert(piece_missing.end(), missing.begin(), missing.end());
-    missing = std::move(piece_missing);
+Draft Draft::take(RowSet set) {
+  Draft part{rows & set, awaits, is_second, packs_since, mending_since, page, logged, {}, links};
+  rows -= set;
+  const auto split = [&](Findings& all) { return rows.empty() ? std::exchange(all, {}) : all.take(set); };
+  part.found = split(found);
+  if (first) {
+    part.first = split(*first);
   }
+  return part;
+}
+
+void Draft::join(Findings&& pieces) {
+  if (awaits == Awaits::returned_links) {
+    Findings again{.gaps = std::exchange(pieces.gaps, {})};
+    for (auto& [place, missing] : found.gaps) {
+      std::vector<Gap> still_missing = again.take_gaps(place);
+      tidy(still_missing);
+      missing = missing_in_both(missing, still_missing, links);
+    }
+    found.drop_empty_entries();
+  }
+  found.add(std::move(pieces));
 }
 
 void Draft::begin_again() {
   PLUCK_CHECK(!std::exchange(is_second, true));
-  first = std::make_unique<Draft>();
-  std::swap(first->packs, packs);
-  std::swap(first->missing, missing);
-  tidy(first->missing);
+  first = std::exchange(found, {});
+  for (RowGaps& row : first->gaps) {
+    tidy(row.missing);
+  }
   links = nullptr;
 }
 
 void Draft::end_second_fetch() {
-  const std::unique_ptr<Draft> earlier = std::move(first);
-  // So that many gaps cost little, only those are sorted whose links have some in the first fetch too.
-  std::vector<Gap> comparable;
-  std::ranges::copy_if(missing, std::back_inserter(comparable), [&](const Gap& gap) {
-    return std::ranges::binary_search(earlier->missing, gap.link, {}, &Gap::link);
-  });
-  const bool has_no_others = samples_in(comparable) == samples_in(missing);
-  tidy(comparable);
-  missing = missing_in_both(earlier->missing, comparable, nullptr);
-  if (!has_no_others || samples_in(comparable) != samples_in(missing)) {
-    // Even if the second has nothing more, it may have the only copy of what was in a lost pack.
-    add_packs(earlier->packs, std::move(packs));
-    packs = std::move(earlier->packs);
+  Findings earlier = *std::exchange(first, std::nullopt);
+  RowSet need_both;
+  for (auto& [place, missing] : found.gaps) {
+    const std::vector<Gap> missed_before = earlier.take_gaps(place);
+    // So that many gaps cost little, only those are sorted whose links have some in the first fetch too.
+    std::vector<Gap> comparable;
+    std::ranges::copy_if(missing, std::back_inserter(comparable), [&](const Gap& gap) {
+      return std::ranges::binary_search(missed_before, gap.link, {}, &Gap::link);
+    });
+    const bool has_no_others = samples_in(comparable) == samples_in(missing);
+    tidy(comparable);
+    missing = missing_in_both(missed_before, comparable, nullptr);
+    need_both.add_if(!has_no_others || samples_in(comparable) != samples_in(missing), place);
   }
+  found.drop_empty_entries();
+  // Even if the second has nothing more, it may have the only copy of what was in a lost pack.
+  Findings both{earlier.take(need_both).uses};
+  both.add(std::move(found));
+  found = std::move(both);
 }
 
 }  // namespace pluck

@@ -1,13 +1,18 @@
 #pragma once
 
+#include <optional>
+
+#include "trigger/model/findings.h"
 #include "trigger/model/interim_record.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
-/// A trigger's record, from its first piece until it is called `saved`.
+/// The records of rows that have gone the same way, from their first fetch until they are called `saved`. It
+/// is split when some of them have to go another way.
 ///
-/// A *piece* is what one fetch gives for some of the trigger's links. Each sample of the pieces so far is in
-/// `packs` or in `missing`, and is missing only if no fetch has got it.
+/// A *piece* is what one fetch gives for some of a row's links. Each sample of the pieces so far is in the
+/// row's uses or among its gaps, and is missing only if no fetch has got it.
 struct Draft {
   /// In the order of a record's way. Most await only their samples and their commit.
   enum class Awaits : uint8_t {
@@ -16,32 +21,33 @@ struct Draft {
     second_fetch,    ///< A node with one of its packs has come into doubt (B2).
     mending,         ///< The same, but the PackMender is tried first.
     absent_node,     ///< It lacks only `links`, and a node of those has promised its samples (R4).
-    entry,           ///< Its place in the log. It is final from here on.
-    commit,
-    copies,  ///< It is committed, but a pack may lack a copy (B2).
-    nothing
+    commit,          ///< It is final from here on.
+    copies           ///< It is committed, but a pack may lack a copy (B2).
   };
 
-  /// Adds the piece that it awaits.
-  void join(KeptPacks&& piece_packs, std::vector<Gap> piece_missing);
+  std::span<const PackUse> uses() const { return logged != nullptr ? *logged : found.uses; }
+
+  /// Splits those rows off that are in the set.
+  Draft take(RowSet set);
+  /// Adds the pieces that its rows await.
+  void join(Findings&& pieces);
   /// Empties it for a second fetch. The samples may have left their nodes by then, so it keeps what it had as
   /// `first`.
   void begin_again();
-  /// Once the second fetch is whole. The first one's packs are dropped, unless they have a sample that it
-  /// lacks.
+  /// Once the second fetch is whole. A row drops the first one's packs, unless they have a sample that the
+  /// second lacks.
   void end_second_fetch();
 
-  TriggerId id;
+  Rows rows;
   Awaits awaits = Awaits::samples;
-  bool is_second = false;  ///< There is no third fetch.
-  bool has_lost_pack = false;
-  Instant packs_since = never;  ///< As in Trigger.
+  bool is_second = false;       ///< There is no third fetch.
+  Instant packs_since = never;  ///< No earlier doubt of a storage node concerns its packs.
   Instant mending_since;
-  PageNumber page;  ///< Once it is committed.
-  KeptPacks packs;
-  std::vector<Gap> missing;
+  PageNumber page;    ///< Once it is appended.
+  SharedUses logged;  ///< From then on, in place of `found`.
+  Findings found;
   SharedLinks links;
-  std::unique_ptr<Draft> first;
+  std::optional<Findings> first;
 };
 
 }  // namespace pluck

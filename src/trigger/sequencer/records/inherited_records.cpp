@@ -48,11 +48,11 @@ void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps)
   retries.push_back({waiter, has_no_gaps});
 }
 
-void InheritedRecords::on_passed(RecordStage::Passed passed) {
-  const auto entry = in_stage_.extract(passed.id);
+void InheritedRecords::on_passed(TriggerId id, bool is_whole) {
+  const auto entry = in_stage_.extract(id);
   PLUCK_CHECK(!entry.empty());
   for (const Retry& retry : entry.mapped()) {
-    sessions_.tell_saved(retry.waiter, passed.id, retry.has_no_gaps && passed.is_whole);
+    sessions_.tell_saved(retry.waiter, id, retry.has_no_gaps && is_whole);
   }
 }
 

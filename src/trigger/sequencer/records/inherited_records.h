@@ -25,7 +25,7 @@ class InheritedRecords {
 
   /// For a retry of any trigger whose record is committed.
   void tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps);
-  void on_passed(RecordStage::Passed passed);
+  void on_passed(TriggerId id, bool is_whole);
   /// Of those that are in the stage.
   std::optional<TriggerId> first_from(TriggerId id) const;
 

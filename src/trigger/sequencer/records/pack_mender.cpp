@@ -73,36 +73,43 @@ Instant PackMender::doubted_at(const PackList& list) {
   return known->second;
 }
 
-bool PackMender::is_in_doubt(RecordPacks packs, Instant since) {
-  return blobs_.last_doubt() >= since && std::ranges::any_of(packs, [&](const ListedPacks& each) {
-           return doubted_at(each.list->packs) >= since;
-         });
+RowSet PackMender::in_doubt(std::span<const PackUse> uses, RowSet rows, Instant since) {
+  RowSet doubted;
+  for (const PackUse& use : blobs_.last_doubt() >= since ? uses : std::span<const PackUse>()) {
+    if (use.rows.overlaps(rows - doubted) && doubted_at(use.list) >= since) {
+      doubted |= use.rows & rows;
+    }
+  }
+  return doubted;
 }
 
-PackMender::Verdict PackMender::judge(RecordPacks packs, TriggerId trigger, Instant since) {
+PackMender::Verdicts PackMender::judge(std::span<const PackUse> uses, const Rows& rows, Instant since) {
   if (may_have_missed_doubts_) {
-    return Verdict::pending;
+    return {.pending = rows.set()};
   }
-  Verdict worst = Verdict::two_copies;
   // A released run's packs are meant to be gone.
-  if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run_of(trigger))) {
-    return worst;
+  if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run_of(rows.front().id))) {
+    return {};
   }
   // So are an archived volume's. Its records are inherited if they share a page with a later volume's.
-  const std::optional<VolumeId> volume = unarchived_volume_of(log_.state(), trigger);
+  const std::optional<VolumeId> volume = unarchived_volume_of(log_.state(), rows.front().id);
   if (!volume) {
-    return worst;
+    return {};
   }
-  budget_.spend(1 + packs.size());
-  for (const auto& [list, count] : packs) {
-    if (doubted_at(list->packs) >= since) {
-      budget_.spend(1 + count);
-      for (const PackRef& pack : std::span(*list->packs).first(count)) {
-        worst = std::max(worst, judge(pack.blob, *volume, since));
+  budget_.spend(1 + uses.size());
+  Verdicts verdicts;
+  for (const PackUse& use : uses) {
+    if (const RowSet own = use.rows & rows.set(); !own.empty() && doubted_at(use.list) >= since) {
+      budget_.spend(1 + use.count);
+      for (const PackRef& pack : std::span(*use.list).first(use.count)) {
+        const Verdict verdict = judge(pack.blob, *volume, since);
+        verdicts.pending |= verdict == Verdict::pending ? own : RowSet();
+        verdicts.lost |= verdict == Verdict::lost ? own : RowSet();
       }
     }
   }
-  return worst;
+  verdicts.lost -= verdicts.pending;
+  return verdicts;
 }
 
 PackMender::Verdict PackMender::judge(const BlobRef& pack, VolumeId volume, Instant since) {

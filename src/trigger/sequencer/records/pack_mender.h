@@ -8,7 +8,8 @@
 #include "trigger/commit/log_writer.h"
 #include "trigger/model/budget.h"
 #include "trigger/model/context.h"
-#include "trigger/model/record_packs.h"
+#include "trigger/model/pack_uses.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
@@ -21,26 +22,26 @@ namespace pluck {
 /// It works only on the packs that it is asked about, so whoever waits must ask again and again.
 class PackMender {
  public:
-  /// From the best to the worst.
-  enum class Verdict : uint8_t {
-    two_copies,
-    lost,     ///< Every node lacks one of the packs. The others have two copies.
-    pending,  ///< Ask again later.
+  /// The other rows' packs all have two copies.
+  struct Verdicts {
+    RowSet pending;  ///< Ask again later.
+    RowSet lost;     ///< Every node lacks one of their packs. The others have two copies.
   };
 
   PackMender(const TriggerContext& context, const LogWriter& log, Budget& budget);
 
   /// Call it in every step, before the others.
   void step();
-  /// Whether a node with one of the packs has come into doubt since then, and the pack has not been shown
-  /// twice after that. `since` is Trigger::packs_since.
-  bool is_in_doubt(RecordPacks packs, Instant since);
-  Verdict judge(RecordPacks packs, TriggerId trigger, Instant since);
+  /// The rows with a pack on a node that has come into doubt since then, unless the pack has been shown twice
+  /// after that. `since` is Draft::packs_since.
+  RowSet in_doubt(std::span<const PackUse> uses, RowSet rows, Instant since);
+  Verdicts judge(std::span<const PackUse> uses, const Rows& rows, Instant since);
   /// Whether a wait that began then should end. Pages can be stored, yet no pack has been mended for long, as
   /// when no disk has room or all copies are out of reach.
   bool is_hopeless(Instant waiting_since) const;
 
  private:
+  enum class Verdict : uint8_t { two_copies, lost, pending };
   struct Case {
     enum class State : uint8_t { open, under_way, mended, lost };
 

@@ -6,14 +6,31 @@ void ParkedDrafts::add(Draft&& draft, Nodes nodes) {
   PLUCK_CHECK(!nodes.awaited.empty());
   const Counts::iterator counted = counts_.try_emplace(std::move(nodes)).first;
   ++counted->second;
-  const TriggerId id = draft.id;
+  const TriggerId id = draft.rows.front().id;
+  rows_ += draft.rows.size();
   const bool is_new = drafts_.emplace(id, Parked{std::move(draft), counted}).second;
   PLUCK_CHECK(is_new);
 }
 
-const Draft* ParkedDrafts::find(TriggerId id) const {
-  const auto found = drafts_.find(id);
-  return found == drafts_.end() ? nullptr : &found->second.draft;
+auto ParkedDrafts::drafts_of(const TriggerBatch& batch) const {
+  return std::ranges::subrange(drafts_.lower_bound(batch.name()), drafts_.upper_bound(batch.rows.back().id));
+}
+
+const Draft* ParkedDrafts::find(const TriggerBatch& batch, uint32_t place) const {
+  for (const auto& [first, parked] : drafts_of(batch)) {
+    if (parked.draft.rows.set().contains(place)) {
+      return &parked.draft;
+    }
+  }
+  return nullptr;
+}
+
+RowSet ParkedDrafts::rows_awaiting(const TriggerBatch& batch, const RangeSet<LinkId>& links) const {
+  RowSet rows;
+  for (const auto& [first, parked] : drafts_of(batch)) {
+    rows |= *parked.draft.links == links ? parked.draft.rows.set() : RowSet();
+  }
+  return rows;
 }
 
 std::set<uint32_t> ParkedDrafts::awaited() const {
@@ -46,6 +63,7 @@ std::optional<Draft> ParkedDrafts::take_due() {
   }
   due_from_ = next->first + 1;
   Parked parked = std::move(drafts_.extract(next).mapped());
+  rows_ -= parked.draft.rows.size();
   if (--parked.nodes->second == 0) {
     counts_.erase(parked.nodes);
   }

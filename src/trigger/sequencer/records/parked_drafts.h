@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "trigger/readouts/readout_promises.h"
+#include "trigger/sequencer/records/blame.h"
 #include "trigger/sequencer/records/draft.h"
 
 namespace pluck {
@@ -15,18 +15,24 @@ namespace pluck {
 class ParkedDrafts {
  public:
   struct Nodes {
-    std::set<uint32_t> blamed;   ///< By its gaps.
-    std::set<uint32_t> awaited;  ///< Those of them that it waits for.
+    ReadoutList blamed;   ///< By its gaps.
+    ReadoutList awaited;  ///< Those of them that it waits for.
 
-    friend auto operator<=>(const Nodes&, const Nodes&) = default;
+    friend bool operator<(const Nodes& a, const Nodes& b) {
+      return std::tie(a.blamed, a.awaited) < std::tie(b.blamed, b.awaited);
+    }
   };
 
   ParkedDrafts(const LogWriter& log, const ReadoutWatch& readouts, const ReadoutPromises& promises)
       : log_(log), readouts_(readouts), promises_(promises) {}
 
   void add(Draft&& draft, Nodes nodes);
-  const Draft* find(TriggerId id) const;
-  size_t size() const { return drafts_.size(); }
+  /// The one that has this row, or null.
+  const Draft* find(const TriggerBatch& batch, uint32_t place) const;
+  /// Those of the batch that await just these links.
+  RowSet rows_awaiting(const TriggerBatch& batch, const RangeSet<LinkId>& links) const;
+  /// In rows.
+  size_t size() const { return rows_; }
   std::set<uint32_t> awaited() const;
 
   /// Whether some are due for another look. Call it in every step.
@@ -41,10 +47,13 @@ class ParkedDrafts {
     Counts::iterator nodes;
   };
 
+  auto drafts_of(const TriggerBatch& batch) const;
+
   const LogWriter& log_;
   const ReadoutWatch& readouts_;
   const ReadoutPromises& promises_;
-  absl::btree_map<TriggerId, Parked> drafts_;
+  absl::btree_map<TriggerId, Parked> drafts_;  ///< By their first rows.
+  size_t rows_ = 0;
   Counts counts_;
   std::optional<TriggerId> due_from_;
   // As when the last look at all of them began.

@@ -14,22 +14,24 @@ Instant period_of(Instant due) {
   return due - due.time_since_epoch() % period;
 }
 
-Duration work_of(size_t modules) {
-  return unit_time * (Budget::per_trigger + static_cast<int64_t>(modules));
+Duration work_of(const Rows& rows) {
+  return unit_time * (Budget::per_trigger * rows.size() + static_cast<int64_t>(rows.windows()));
 }
 
 }  // namespace
 
-void RipeningWork::add(Instant due, size_t modules) {
-  by_period_[period_of(due)] += work_of(modules);
-  total_ += work_of(modules);
+void RipeningWork::add(Instant due, const Rows& rows) {
+  const Duration work = work_of(rows);
+  by_period_[period_of(due)] += work;
+  total_ += work;
 }
 
-void RipeningWork::remove(Instant due, size_t modules) {
+void RipeningWork::remove(Instant due, const Rows& rows) {
+  const Duration work = work_of(rows);
   const auto found = by_period_.find(period_of(due));
-  PLUCK_CHECK(found != by_period_.end() && found->second >= work_of(modules));
-  total_ -= work_of(modules);
-  found->second -= work_of(modules);
+  PLUCK_CHECK(found != by_period_.end() && found->second >= work);
+  total_ -= work;
+  found->second -= work;
   if (found->second == 0ns) {
     by_period_.erase(found);
   }

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "core/units.h"
+#include "trigger/model/rows.h"
 
 namespace pluck {
 
@@ -12,8 +12,8 @@ namespace pluck {
 /// sees them. Sent ahead over many seconds, they can all fall due at once.
 class RipeningWork {
  public:
-  void add(Instant due, size_t modules);
-  void remove(Instant due, size_t modules);
+  void add(Instant due, const Rows& rows);
+  void remove(Instant due, const Rows& rows);
 
   /// Whether a trigger that falls due then would be planned within `limit`, and so would those that it
   /// delays.

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "core/limit.h"
-#include "trigger/model/prefetch.h"
 #include "trigger/shard/shard_seats.h"
 
 namespace pluck {
@@ -16,11 +14,6 @@ constexpr Duration audit_interval = 10ms;
 constexpr Duration longest_silence = 300ms;
 /// What may be on its way to a shard, in the units of a Budget.
 constexpr uint64_t most_queued_work = 8 * Budget::for_a_loop;
-/// A batch takes no more rows once it has this many, or this many modules in them.
-constexpr Limit most_fetch_rows{"rows of a shard's batch", 1024};
-constexpr Limit most_fetch_modules{"modules in a shard's batch", 8192};
-/// Triggers with so many different terms may take turns, and still fill their batches.
-constexpr size_t open_batches = 8;
 
 void replace(const std::vector<ModuleId>& before, const std::vector<ModuleId>& after,
              std::vector<bool>& flags) {
@@ -37,11 +30,9 @@ void replace(const std::vector<ModuleId>& before, const std::vector<ModuleId>& a
 Shards::Shards(const TriggerContext& context, Parts parts, Hooks hooks)
     : context_(context),
       parts_(parts),
-      on_secured_(std::move(hooks.on_secured)),
-      on_stored_(std::move(hooks.on_stored)),
+      hooks_(std::move(hooks)),
       layout_(context.seats.layout()),
       groups_(context.config),
-      join_(std::move(hooks.on_piece)),
       backlogs_(groups_.size()),
       is_over_share_(context.config.detector.modules),
       is_overfull_(context.config.detector.modules) {
@@ -59,80 +50,73 @@ Shards::~Shards() {
   }
 }
 
-void Shards::claim(Trigger& trigger) {
-  numbered_ = trigger.id;
-  new_window_ = trigger.window;
-  ShardSet shards;
-  std::array<uint32_t, most_shards> modules{};
-  for (const ModuleId module : trigger.modules) {
-    const uint32_t shard = layout_.of(module);
-    shards.add(shard);
-    ++modules[shard];
-    lines_[shard].orders.modules.push_back(module);
+void Shards::claim(UnsavedBatch& batch) {
+  const Rows& rows = batch.rows;
+  numbered_ = rows.back().id;
+  new_window_ = rows.back().window;
+  std::array<uint64_t, most_shards> windows{};
+  std::array<int64_t, most_shards> samples{};
+  for (const uint32_t place : rows.set()) {
+    const int64_t length = whole_frames(rows[place].samples).size();
+    for (const ModuleId module : rows[place].modules) {
+      const uint32_t shard = layout_.of(module);
+      batch.parts[shard].add(place);
+      ++windows[shard];
+      samples[shard] += length;
+    }
   }
-  if (shards.empty()) {
-    shards.add(0);
+  batch.parts[0] |= rows.set() - batch.parts.any();
+  batch.unsecured = batch.parts;
+  for (uint32_t shard = 0; shard < lines_.size(); ++shard) {
+    if (const RowSet own = batch.parts[shard]; !own.empty()) {
+      Line& line = lines_[shard];
+      line.orders.claims.push_back(rows & own);
+      line.charged += samples[shard];
+      line.work += Budget::per_trigger * own.size() + windows[shard];
+    }
   }
-  const int64_t length = whole_frames(trigger.samples).size();
-  shards.for_each([&](uint32_t shard) {
-    Line& line = lines_[shard];
-    line.orders.claims.push_back({trigger.id, trigger.samples, modules[shard]});
-    line.charged += length * modules[shard];
-    line.work += Budget::per_trigger + modules[shard];
-  });
-  trigger.shards = trigger.unsecured = shards;
 }
 
-void Shards::narrow(const Trigger& trigger, const SharedLinks& awaited) {
-  trigger.shards.for_each(
-      [&](uint32_t shard) { lines_[shard].orders.narrows.emplace_back(trigger.id, awaited); });
+void Shards::narrow(const UnsavedBatch& batch, RowSet rows, const SharedLinks& awaited) {
+  for (uint32_t shard = 0; shard < lines_.size(); ++shard) {
+    if (const RowSet own = batch.parts[shard] & rows; !own.empty()) {
+      lines_[shard].orders.narrows.emplace_back(NamedRows{batch.rows.batch().name(), own}, awaited);
+    }
+  }
 }
 
-void Shards::release(const Trigger& trigger) {
-  trigger.shards.for_each([&](uint32_t shard) { lines_[shard].orders.releases.push_back(trigger.id); });
+void Shards::release(const UnsavedBatch& batch, RowSet rows) {
+  for (uint32_t shard = 0; shard < lines_.size(); ++shard) {
+    if (const RowSet own = batch.parts[shard] & rows; !own.empty()) {
+      lines_[shard].orders.releases.push_back({batch.rows.batch().name(), own});
+    }
+  }
 }
 
-void Shards::plan(Trigger& trigger, const SharedLinks& only, Instant now) {
+Instant Shards::plan(const FetchOrder& order, const RowsByShard& parts) {
   // A pack that was stored earlier may have lost a copy (B2). To fetch its samples again is quickest, but
   // takes room each time. So while room is short it is shared, and the PackMender checks it.
   if (!is_room_short_) {
     forget_doubted();
   }
-  const ModuleList narrowed =
-      only == nullptr ? ModuleList() : modules_with(*only, trigger.modules, context_.config.detector);
-  const std::span<const ModuleId> modules = only == nullptr ? trigger.modules : narrowed;
-  const FetchTerms terms{trigger.cohort,
-                         std::chrono::floor<HeldTime>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h)),
-                         only};
-  trigger.packs_since = std::min(trigger.packs_since, parts_.left_packs.stored_since());
-  PLUCK_CHECK(std::exchange(trigger.unjoined, trigger.shards).empty());
-  std::array<FetchBatch*, most_shards> batches{};
-  trigger.shards.for_each([&](uint32_t shard) { batches[shard] = &lines_[shard].batch_for(terms); });
-  for (const ModuleId module : modules) {
-    batches[layout_.of(module)]->modules.push_back(module);
-  }
-  trigger.shards.for_each([&](uint32_t shard) {
-    Line& line = lines_[shard];
-    trigger.packs_since = std::min(trigger.packs_since, line.sharing.on_planned(trigger.modules, now));
-    batches[shard]->end_row({trigger.id, trigger.samples, static_cast<uint16_t>(modules.size()),
-                             trigger.share > 0 || trigger.overtakes});
-    line.work += Budget::per_trigger + std::min(modules.size(), layout_[shard].modules.size());
-  });
-}
-
-FetchBatch& Shards::Line::batch_for(const FetchTerms& terms) {
-  for (FetchBatch& batch : orders.fetches | std::views::reverse | std::views::take(open_batches)) {
-    if (batch.terms == terms && batch.rows.size() < most_fetch_rows() &&
-        batch.modules.size() < most_fetch_modules()) {
-      return batch;
+  const Rows& rows = order.rows;
+  const size_t modules_per_row = rows.windows() / rows.size();
+  Instant packs_since = std::min(order.given_at, parts_.left_packs.stored_since());
+  for (uint32_t shard = 0; shard < lines_.size(); ++shard) {
+    const RowSet own = parts[shard] & rows.set();
+    if (own.empty()) {
+      continue;
     }
+    Line& line = lines_[shard];
+    line.sharing.on_planned(own.size());
+    for (const uint32_t place : line.sharing.is_settled() ? RowSet() : own) {
+      packs_since = std::min(packs_since, line.sharing.packs_since(rows[place].modules, order.given_at));
+    }
+    line.orders.fetches.push_back({rows & own, order.number, order.only, order.given_at});
+    line.work +=
+        own.size() * (Budget::per_trigger + std::min(modules_per_row, layout_[shard].modules.size()));
   }
-  FetchBatch& batch = orders.fetches.emplace_back(terms);
-  if (orders.fetches.size() == 1) {
-    batch.rows.reserve(last_fetch.first * 5 / 4);
-    batch.modules.reserve(last_fetch.second * 5 / 4);
-  }
-  return batch;
+  return packs_since;
 }
 
 void Shards::note_behind(const RangeSet<LinkId>& links) {
@@ -195,33 +179,27 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   for (ReadoutAnswer& answer : report.answers) {
     parts_.readouts.on_answer(std::move(answer));
   }
-  for (const TriggerId id : report.secured) {
-    __builtin_prefetch(parts_.unsaved.find(id));
-  }
-  for (const TriggerId id : report.secured) {
-    if (Trigger* trigger = parts_.unsaved.find(id)) {
-      trigger->unsecured.remove(shard);
-      on_secured_(*trigger);
-    }
+  for (const NamedRows rows : report.secured) {
+    hooks_.on_secured(shard, rows);
   }
   if (report.asks_rank) {
     confirm_rank(line);
   }
   for (const FinishedJob& job : report.jobs) {
     parts_.stages.count_relieved(job.relieved);
-    parts_.stages.count_batch(job.group, job.created, job.sent, job.reported, job.parts);
+    parts_.stages.count_batch(job.group, job.created, job.sent, job.reported, job.parts, job.lag);
   }
   if (report.bytes_fetched > 0) {
     parts_.log.change_state().counts.bytes_fetched += report.bytes_fetched;
   }
   if (report.room_taken > 0) {
-    on_stored_(report.room_taken);
+    hooks_.on_stored(report.room_taken);
   }
   line.sharing.on_report(report);
   for (size_t place = 0; place < report.backlogs.size(); ++place) {
     backlogs_[layout_[shard].groups[place]] = report.backlogs[place];
   }
-  take(shard, report.records, budget);
+  hooks_.on_pieces(shard, std::move(report.records));
   line.work_done = report.work;
   line.is_full = report.is_full;
   if (std::exchange(line.audit_silence, {}).waiting() && !report.audit) {
@@ -229,47 +207,6 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   }
   if (report.audit) {
     take(line, std::move(*report.audit));
-  }
-}
-
-/// The pieces come from another core, and their triggers and slots have left the cache.
-void Shards::take(uint32_t shard, PieceBatch& batch, Budget& budget) {
-  for (const PackList& list : batch.lists) {
-    prefetch(list.get());
-  }
-  std::vector<boost::intrusive_ptr<HeldList>> lists;
-  lists.reserve(batch.lists.size());
-  for (PackList& list : batch.lists) {
-    lists.push_back(hold(std::move(list)));
-  }
-  std::span pieces = batch.pieces;
-  auto prefix = batch.prefixes.begin();
-  auto lack = batch.lacks.begin();
-  std::array<Trigger*, 4 * prefetch_distance> triggers{};
-  while (!pieces.empty()) {
-    const size_t count = std::min(pieces.size(), triggers.size());
-    for (size_t place = 0; place < count; ++place) {
-      triggers[place] = parts_.unsaved.find(pieces[place].id);
-      PLUCK_CHECK(triggers[place] != nullptr);
-      prefetch(triggers[place]);
-    }
-    for (const Trigger* trigger : std::span(triggers).first(count)) {
-      join_.prefetch_for(*trigger);
-    }
-    for (size_t place = 0; place < count; ++place) {
-      RecordPiece piece{pieces[place].id};
-      piece.packs.reserve(pieces[place].prefixes);
-      for (const auto end = prefix + pieces[place].prefixes; prefix != end; ++prefix) {
-        piece.packs.push_back({lists[prefix->list], prefix->packs});
-      }
-      if (pieces[place].has_lack) {
-        piece.missing = std::move(lack->missing);
-        piece.awaited = std::move(lack++->awaited);
-      }
-      budget.spend_on_trigger(piece.packs.size() + piece.missing.size());
-      join_.add(*triggers[place], shard, std::move(piece));
-    }
-    pieces = pieces.subspan(count);
   }
 }
 
@@ -347,10 +284,8 @@ Instant Shards::orders_due() const {
 void Shards::send(Line& line, Instant now) {
   ShardOrders orders = std::exchange(line.orders, {});
   line.orders.claims.reserve(orders.claims.size() * 5 / 4);
-  line.orders.modules.reserve(orders.modules.size() * 5 / 4);
-  if (!orders.fetches.empty()) {
-    line.last_fetch = {orders.fetches.front().rows.size(), orders.fetches.front().modules.size()};
-  }
+  line.orders.fetches.reserve(orders.fetches.size() * 5 / 4);
+  line.orders.releases.reserve(orders.releases.size() * 5 / 4);
   orders.facts = facts_;
   orders.numbered = numbered_;
   orders.terms.is_room_short = is_room_short_;

@@ -7,11 +7,10 @@
 #include "core/lifetime.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/model/shard_layout.h"
-#include "trigger/model/trigger_table.h"
+#include "trigger/model/unsaved.h"
 #include "trigger/readouts/readout_watch.h"
 #include "trigger/readouts/recorded_times.h"
 #include "trigger/sequencer/shards/left_packs.h"
-#include "trigger/sequencer/shards/piece_join.h"
 #include "trigger/sequencer/shards/sharing_watch.h"
 #include "trigger/sequencer/stage_meter.h"
 
@@ -19,22 +18,21 @@ namespace pluck {
 
 class ShardSeat;
 
-/// The sequencer's end of its shards. It deals each trigger's modules out to them, gathers their orders, and
+/// The sequencer's end of its shards. It deals the rows out to them, gathers their orders, and
 /// passes on what they report. Its answers are as of the last reports, and never wait for a shard.
 class Shards {
  public:
   /// The parts of the leader that the reports are for, or that the orders tell of.
   struct Parts {
     LogWriter& log;
-    TriggerTable& unsaved;
     ReadoutWatch& readouts;
     LeftPacks& left_packs;
     StageMeter& stages;
   };
   struct Hooks {
-    PieceJoin::OnPiece on_piece;
-    /// A shard has left Trigger::unsecured.
-    std::function<void(Trigger&)> on_secured;
+    std::function<void(uint32_t shard, PieceBatch&&)> on_pieces;
+    /// The shard's nodes keep their samples. Some may be saved by now.
+    std::function<void(uint32_t shard, NamedRows)> on_secured;
     std::function<void(uint64_t room_taken)> on_stored;
   };
   /// The unsaved triggers need at most `audited + charged_since` samples, over all modules. Only an audit
@@ -49,12 +47,12 @@ class Shards {
   Shards& operator=(const Shards&) = delete;
   ~Shards();
 
-  // As in ClaimBook.
-  void claim(Trigger& trigger);
-  void narrow(const Trigger& trigger, const SharedLinks& awaited);
-  void release(const Trigger& trigger);
-  /// Hooks::on_piece is called for it later. `only` is as in FetchTerms. It sets Trigger::packs_since.
-  void plan(Trigger& trigger, const SharedLinks& only, Instant now);
+  // As in ClaimBook. The first sets the batch's `parts` and `unsecured`.
+  void claim(UnsavedBatch& batch);
+  void narrow(const UnsavedBatch& batch, RowSet rows, const SharedLinks& awaited);
+  void release(const UnsavedBatch& batch, RowSet rows);
+  /// Hooks::on_pieces is called for them later. Returns Draft::packs_since.
+  Instant plan(const FetchOrder& order, const RowsByShard& parts);
   /// As in LagWatch.
   void note_behind(const RangeSet<LinkId>& links);
 
@@ -102,8 +100,7 @@ class Shards {
     SharingWatch sharing;
     ShardOrders orders;  ///< The next.
     Instant sent_at;
-    std::pair<size_t, size_t> last_fetch;  ///< The rows and modules of the first batch that was last sent.
-    uint64_t work = 0;                     ///< This and the next are as in ShardOrders.
+    uint64_t work = 0;  ///< This and the next are as in ShardOrders.
     int64_t charged = 0;
     Instant audit_asked_at;
     Silence audit_silence;  ///< Since the shard last reported, while it owes an audit.
@@ -115,15 +112,12 @@ class Shards {
     bool is_full = false;
     ShardAudit audit;
 
-    /// One of the next orders that has room for a row.
-    FetchBatch& batch_for(const FetchTerms& terms);
     Instant orders_due() const;
     bool is_behind() const;
   };
 
   void forget_all(bool is_for_doubt);
   void take(uint32_t shard, ShardReport& report, Budget& budget);
-  void take(uint32_t shard, PieceBatch& batch, Budget& budget);
   void take(Line& line, ShardAudit audit);
   void confirm_rank(Line& line);
   void renew_facts(const RecordedTimes& recorded, bool is_review);
@@ -132,13 +126,11 @@ class Shards {
 
   TriggerContext context_;
   Parts parts_;
-  std::function<void(Trigger&)> on_secured_;
-  std::function<void(uint64_t)> on_stored_;
+  Hooks hooks_;
   const ShardLayout& layout_;
   ReadoutGroups groups_;
   std::vector<Line> lines_;
   uint32_t last_taken_ = 0;  ///< The shard whose report was.
-  PieceJoin join_;
 
   TriggerId numbered_;
   std::optional<TimeRange> new_window_;  ///< The last one claimed since the facts were renewed.

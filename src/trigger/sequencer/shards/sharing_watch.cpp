@@ -93,12 +93,15 @@ void SharingWatch::on_forgotten(Sharer& group, bool is_for_doubt, Instant now) c
   group.has_pack.assign(group.has_pack.size(), false);
 }
 
-Instant SharingWatch::on_planned(std::span<const ModuleId> modules, Instant now) {
-  ++plans_;
-  ++unrecorded_;
+void SharingWatch::on_planned(size_t triggers) {
+  plans_ += triggers;
+  unrecorded_ += triggers;
+}
+
+Instant SharingWatch::packs_since(std::span<const ModuleId> modules, Instant now) const {
   const Instant latest = blobs_.last_doubt();
   Instant settled = latest;
-  for (const ModuleId module : settled_doubt_ == latest ? std::span<const ModuleId>() : modules) {
+  for (const ModuleId module : is_settled() ? std::span<const ModuleId>() : modules) {
     settled = std::min(settled, sharers_[groups_.of(module)].settled_doubt);
   }
   return settled == latest ? now : std::max(now - oldest_shared_, settled + 1ns);

@@ -28,8 +28,12 @@ class SharingWatch {
   RangeSet<uint32_t> take_all(bool is_for_doubt, Instant now);
   /// Whether take_doubted() may find any.
   bool has_news() const { return examined_doubt_ != blobs_.last_doubt(); }
-  /// The shard is told to plan its part of a trigger. Returns its Trigger::packs_since.
-  Instant on_planned(std::span<const ModuleId> modules, Instant now);
+  /// The shard is told to plan its parts of so many triggers.
+  void on_planned(size_t triggers);
+  /// Whether no doubt may concern what the shard shares, so that packs_since() is always `now`.
+  bool is_settled() const { return settled_doubt_ == blobs_.last_doubt(); }
+  /// Draft::packs_since for the shard's part of a trigger that is planned now.
+  Instant packs_since(std::span<const ModuleId> modules, Instant now) const;
   /// How often doubts have lately had samples planned again. The disks' free room may not show those yet.
   size_t recent_doubts() const;
 

@@ -6,19 +6,20 @@ namespace pluck {
 namespace {
 
 /// The end of a long stall must not keep the leader from etcd for so long that a standby takes over.
-constexpr Limit most_for_a_step{"triggers that come due in a step", 2048};
+constexpr Limit most_for_a_step{"groups of triggers that come due in a step", 2048};
+constexpr Duration tick = 1ms;
 
 }  // namespace
 
 WaitingRoom::WaitingRoom(const Config& config, const ModuleWatch& modules,
-                         std::function<void(Trigger&)> on_ready)
+                         std::function<void(const Rows&)> on_ready)
     : detector_(config.detector),
       patience_(config.longest_lag() + config.link_wait),
       max_wait_(config.max_wait),
       modules_(modules),
       on_ready_(std::move(on_ready)) {}
 
-Instant WaitingRoom::ripe_at(const Trigger& trigger, Now now) const {
+Instant WaitingRoom::ripe_at(const TriggerRow& trigger, Now now) const {
   const Duration by_detector = trigger.window.end - now.detector;
   if (by_detector <= 0ns) {
     return now.steady;
@@ -29,24 +30,43 @@ Instant WaitingRoom::ripe_at(const Trigger& trigger, Now now) const {
   return now.steady + std::max(std::min(by_detector, by_modules), std::min(by_fastest, max_lead));
 }
 
-Duration WaitingRoom::time_until_end(const Trigger& trigger, Now now) const {
+Duration WaitingRoom::time_until_end(const TriggerRow& trigger, Now now) const {
   return modules_.time_until(detector_.time_of(trigger.samples.end - 1), trigger.modules, now.detector,
                              std::max(0ns, trigger.ripe_at - now.steady));
 }
 
-void WaitingRoom::enter(Trigger& trigger, Now now) {
-  const bool is_overdue = now.steady >= deadline(trigger);
-  if (const Duration wait = time_until_end(trigger, now); wait > 0ns && !is_overdue) {
-    const Instant due = std::min(now.steady + wait, deadline(trigger));
-    early_.emplace_hint(early_.end(), std::pair(due, trigger.id), &trigger);
-    work_.add(due, trigger.modules.size());
-    return;
+void WaitingRoom::enter(const Rows& rows, Now now) {
+  struct Group {
+    int64_t tick;
+    Instant due;
+    RowSet rows;
+  };
+  absl::InlinedVector<Group, 4> groups;
+  RowSet ready;
+  for (const uint32_t place : rows.set()) {
+    const Instant due = std::min(now.steady + time_until_end(rows[place], now), deadline(rows[place]));
+    if (due <= now.steady) {
+      ready.add(place);
+      continue;
+    }
+    const int64_t own_tick = due.time_since_epoch() / tick;
+    const auto same = std::ranges::find(groups, own_tick, &Group::tick);
+    Group& group = same == groups.end() ? groups.emplace_back(Group{own_tick, due}) : *same;
+    group.due = std::max(group.due, due);
+    group.rows.add(place);
   }
-  on_ready_(trigger);
+  for (const Group& group : groups) {
+    Rows early = rows & group.rows;
+    work_.add(group.due, early);
+    early_.emplace(std::pair(group.due, rows[group.rows.front()].id), std::move(early));
+  }
+  if (!ready.empty()) {
+    on_ready_(rows & ready);
+  }
 }
 
 /// A trigger that is ripe when it comes goes ahead of those that wait here.
-bool WaitingRoom::has_room_for(DetectorTime end, const ModuleList& modules, Now now) const {
+bool WaitingRoom::has_room_for(DetectorTime end, std::span<const ModuleId> modules, Now now) const {
   const Duration wait = modules_.time_until(end, modules, now.detector, std::max(0ns, end - now.detector));
   return wait == 0ns || work_.has_room_at(now.steady + wait, now.steady, max_wait_);
 }
@@ -59,18 +79,17 @@ Instant WaitingRoom::step(Now now, Budget& budget) {
   size_t left = most_for_a_step();
   const auto may_go_on = [&] { return left > 0 && !budget.is_spent(); };
   const auto take_first = [&](Queue& queue) {
-    const auto first = queue.extract(queue.begin());
-    const size_t modules = first.mapped()->modules.size();
+    auto first = queue.extract(queue.begin());
     --left;
-    budget.spend_on_trigger(modules);
-    work_.remove(first.key().first, modules);
-    return first.mapped();
+    budget.spend_on_rows(first.mapped().size(), first.mapped().windows());
+    work_.remove(first.key().first, first.mapped());
+    return std::move(first.mapped());
   };
   while (may_go_on() && !early_.empty() && early_.begin()->first.first <= now.steady) {
-    enter(*take_first(early_), now);
+    enter(take_first(early_), now);
   }
   while (may_go_on() && !misjudged_.empty()) {
-    enter(*take_first(misjudged_), now);
+    enter(take_first(misjudged_), now);
   }
   if (!may_go_on()) {
     return now.steady;

@@ -16,8 +16,9 @@ constexpr Duration longest_rest = 1s;
 /// A rest is so many times shorter if a window is about to leave the rings.
 constexpr int haste = 2;
 constexpr Limit least_windows_to_put_off{"windows before late claims are put off", 2048, 1};
-/// A claim is put off only with this much of the buffer left, which is time for its delay and a takeover.
-constexpr Duration time_to_spare = 1500ms;
+/// A claim is put off only with this much of the buffer left, which is time for its delay and a slow
+/// takeover.
+constexpr Duration time_to_spare = PutOffClaims::longest_delay + 2s;
 /// With fewer, exact claims cost little, and spare the nodes the copying of a cover if no leader follows.
 constexpr int64_t least_covered_windows = 2048;
 constexpr size_t most_unanswered = 8;
@@ -45,7 +46,7 @@ ClaimBook::ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch 
       readouts_(config.nodes_of(Role::readout).size()),
       own_(own),
       readouts_of_(config.detector.modules),
-      demand_(config.detector.modules),
+      modules_(config, own),
       narrowed_demand_(config.detector.modules),
       listings_(config.detector.modules) {
   for (ModuleId module; const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
@@ -71,46 +72,54 @@ void ClaimBook::start_afresh(Readout& readout) {
   readout.is_urgent = true;
 }
 
-int64_t ClaimBook::claim(const TriggerPart& trigger) {
-  claimed_ = trigger.id;
-  const SampleRange frames = whole_frames(trigger.samples);
-  windows_ += std::ssize(trigger.modules);
-  if (put_off_.add(trigger.id, frames, trigger.modules)) {
-    return frames.size() * std::ssize(trigger.modules);
-  }
-  note_endangered(frames.begin, trigger.modules);
-  return demand_.add(frames, trigger.modules, trigger.id);
+void ClaimBook::claim(const Rows& rows) {
+  claimed_ = rows.back().id;
+  const Rows urgent = rows & (rows.set() - put_off_.add(rows, now_));
+  note_endangered(urgent);
+  demand_.add(urgent);
 }
 
-void ClaimBook::note_endangered(SampleIndex first, std::span<const ModuleId> modules) {
-  if (first >= endangered_ + longest_rest_samples_) {
-    return;
-  }
-  const Duration spare = config_.detector.sample_period * (first - endangered_);
-  for (const ModuleId module : modules) {
-    for (const uint32_t index : readouts_of_[module.value]) {
-      Readout& readout = readouts_[index];
-      readout.is_urgent = readout.is_urgent || spare < readout.rest;
+void ClaimBook::note_endangered(const Rows& rows) {
+  for (const TriggerRow& row : rows) {
+    const SampleIndex first = whole_frames(row.samples).begin;
+    if (first >= endangered_ + longest_rest_samples_) {
+      continue;
+    }
+    const Duration spare = config_.detector.sample_period * (first - endangered_);
+    for (const ModuleId module : modules_.of(row)) {
+      for (const uint32_t index : readouts_of_[module.value]) {
+        Readout& readout = readouts_[index];
+        readout.is_urgent = readout.is_urgent || spare < readout.rest;
+      }
     }
   }
 }
 
-void ClaimBook::release(const TriggerPart& trigger) {
-  windows_ -= std::ssize(trigger.modules);
-  const SampleRange frames = whole_frames(trigger.samples);
-  const auto found = narrowed_.empty() ? narrowed_.end() : narrowed_.find(trigger.id);
-  if (found == narrowed_.end()) {
-    if (!put_off_.remove(trigger.id, frames, trigger.modules.size())) {
-      demand_.remove(frames, trigger.modules, trigger.id);
-    }
-    return;
+void ClaimBook::release(const Rows& rows) {
+  Rows left = rows;
+  if (!narrowed_.empty()) {
+    left -= rows.where([this](const TriggerRow& row) { return release_narrowed(row); });
   }
-  narrowed_demand_.remove(frames, modules_with(*found->second, trigger.modules, config_.detector));
-  count_awaiting(found->second, -1);
-  narrowed_.erase(found);
+  left -= put_off_.remove(left);
+  demand_.remove(left);
+}
+
+ModuleList ClaimBook::awaited_modules(const TriggerRow& row, const SharedLinks& awaited) const {
+  return modules_with(*awaited, modules_.of(row), config_.detector);
+}
+
+bool ClaimBook::release_narrowed(const TriggerRow& row) {
+  const auto narrowed = narrowed_.extract(row.id);
+  if (narrowed.empty()) {
+    return false;
+  }
+  narrowed_demand_.remove(whole_frames(row.samples), awaited_modules(row, narrowed.mapped()));
+  narrowed_windows_ -= modules_.count_in(row);
+  count_awaiting(narrowed.mapped(), -1);
   if (narrowed_.empty()) {
     narrowed_ = {};
   }
+  return true;
 }
 
 /// The node must serve the module.
@@ -141,19 +150,28 @@ void ClaimBook::count_awaiting(const SharedLinks& awaited, int64_t sign) {
   }
 }
 
-void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
-  count_awaiting(awaited, 1);
-  const SampleRange frames = whole_frames(trigger.samples);
-  narrowed_demand_.add(frames, modules_with(*awaited, trigger.modules, config_.detector));
-  windows_ += std::ssize(trigger.modules);
-  release(trigger);
-  narrowed_.emplace(trigger.id, awaited);
+/// Narrowed claims are dear, so a trigger with none of the awaited links here has none.
+RowSet ClaimBook::narrow(const Rows& rows, const SharedLinks& awaited) {
+  const RowSet staying = rows.where([&](const TriggerRow& row) {
+    const ModuleList modules = awaited_modules(row, awaited);
+    if (!modules.empty()) {
+      count_awaiting(awaited, 1);
+      narrowed_demand_.add(whole_frames(row.samples), modules);
+      narrowed_windows_ += modules_.count_in(row);
+    }
+    return !modules.empty();
+  });
+  release(rows);
+  for (const uint32_t place : staying) {
+    narrowed_.emplace(rows[place].id, awaited);
+  }
+  return rows.set() - staying;
 }
 
 /// The exact size costs a microsecond for each module, so a bound stands in for it until that has doubled.
 int64_t ClaimBook::size() {
-  const int64_t bound = demand_.most_total_size();
-  least_size_ = bound > 2 * least_size_ ? demand_.total_size() : std::min(least_size_, bound);
+  const int64_t bound = demand_.counted().most_total_size();
+  least_size_ = bound > 2 * least_size_ ? demand_.counted().total_size() : std::min(least_size_, bound);
   return demand_.most_total_size() + put_off_.samples() + narrowed_demand_.most_total_size();
 }
 
@@ -168,16 +186,16 @@ std::vector<ModuleId> ClaimBook::overfull_modules(
   return modules;
 }
 
-/// Samples that both kinds of trigger need count once.
+/// Samples that both kinds of trigger need count once. An awaited node has no cover.
 bool ClaimBook::is_overfull(const Readout& readout) const {
   for (ModuleId place; readout.awaited_by > 0 && place.value < readout.modules.size(); ++place) {
     const ModuleId module = readout.modules[place.value];
     int64_t size = narrowed_demand_.size(module);
-    if (size == 0 || demand_.fits(module, {}, hold_samples_ - size)) {
+    if (size == 0 || demand_.counted().fits(module, {}, hold_samples_ - size)) {
       continue;
     }
     if (size <= hold_samples_) {
-      size += length_of(SampleSet{demand_.ranges(module, all_time, SIZE_MAX)} -
+      size += length_of(SampleSet{demand_.counted().ranges(module, all_time, SIZE_MAX)} -
                         SampleSet{narrowed_demand_.ranges(module, all_time, SIZE_MAX)});
     }
     if (size > hold_samples_) {
@@ -211,11 +229,12 @@ void ClaimBook::note_changes(Readout& readout, size_t place, const SampleSet& ch
 }
 
 /// For as much of the spans as there is room.
-ClaimBook::Listing ClaimBook::list_claims(const Demand& demand, ModuleId module, const SampleSet& spans,
+template <class Ranges>
+ClaimBook::Listing ClaimBook::list_claims(const Ranges& demand, ModuleId module, const SampleSet& spans,
                                           size_t room) {
   Listing listing;
   for (auto span = spans.ranges.begin(); span != spans.ranges.end() && room > 0; ++span) {
-    const std::vector<SampleRange> needed = demand.claims(module, *span, room);
+    const std::vector<SampleRange> needed = demand.ranges(module, *span, room);
     listing.claims.insert(listing.claims.end(), needed.begin(), needed.end());
     room -= needed.size();
     listing.spans.add({span->begin, room > 0 ? span->end : needed.back().end});
@@ -347,11 +366,11 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
 
 /// Half of the hold is left to fetches' claims.
 void ClaimBook::set_recent(SampleRange recent) {
-  const bool is_worthwhile = windows_ >= least_covered_windows && recent.size() <= hold_samples_ / 2;
+  const bool is_worthwhile = windows() >= least_covered_windows && recent.size() <= hold_samples_ / 2;
   demand_.set_recent(is_worthwhile ? recent : SampleRange{}, hold_samples_ / 2);
   // A node with a time of its own may overwrite a window sooner.
   const bool puts_off =
-      std::cmp_greater_equal(windows_, least_windows_to_put_off()) && !recent.empty() &&
+      std::cmp_greater_equal(windows(), least_windows_to_put_off()) && !recent.empty() &&
       std::ranges::none_of(own_, [this](uint32_t index) { return readouts_[index].has_own_time; });
   put_off_.allow(puts_off
                      ? SampleRange{endangered_ + time_to_spare / config_.detector.sample_period, recent.begin}
@@ -360,9 +379,9 @@ void ClaimBook::set_recent(SampleRange recent) {
 
 void ClaimBook::review(Instant now) {
   now_ = now;
-  put_off_.review(now, [this](ModuleId module, SampleRange frames) {
-    note_endangered(frames.begin, {&module, 1});
-    demand_.add(frames, {&module, 1});
+  put_off_.review(now, [this](const Rows& rows) {
+    note_endangered(rows);
+    demand_.add_counted(rows);
   });
   ranges_left_ = std::min<int64_t>(ranges_left_, 0) + ranges_per_review;
   if (narrowed_demand_.most_total_size() > 0) {

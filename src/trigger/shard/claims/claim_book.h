@@ -10,18 +10,11 @@
 
 #include "core/config.h"
 #include "format/readout_messages.h"
-#include "trigger/model/demand.h"
 #include "trigger/model/interim_record.h"
+#include "trigger/shard/claims/coarse_demand.h"
 #include "trigger/shard/claims/put_off_claims.h"
 
 namespace pluck {
-
-/// A trigger's window on those of its modules that one shard owns.
-struct TriggerPart {
-  TriggerId id;
-  SampleRange samples;
-  ModuleList modules;
-};
 
 /// What a shard claims on each of its readout nodes for the unsaved triggers (R3), and how much of that each
 /// node has acknowledged. It writes the Keeps and reads the answers. When and how they travel is the
@@ -45,16 +38,20 @@ class ClaimBook {
  public:
   /// `own` are the nodes, and must outlive the book.
   ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch epoch);
+  ClaimBook(const ClaimBook&) = delete;
+  ClaimBook& operator=(const ClaimBook&) = delete;
 
-  /// Triggers are claimed in ascending order, and released once their records are committed. Returns at least
-  /// the number of samples, over all modules, that no other trigger claims.
-  int64_t claim(const TriggerPart& trigger);
-  void release(const TriggerPart& trigger);
-  /// Leaves the trigger's claims only on the nodes of these links, once its interim record is committed. A
-  /// later call may name fewer.
-  void narrow(const TriggerPart& trigger, const SharedLinks& awaited);
+  /// A batch is claimed once, after those with lower numbers. Its rows are released once their records are
+  /// committed. Only the modules of the own nodes count.
+  void claim(const Rows& rows);
+  void release(const Rows& rows);
+  /// Leaves the triggers' claims only on the nodes of these links, once their interim records are committed.
+  /// A later call may name fewer. Returns the rows that have none of the links here, which it has released.
+  RowSet narrow(const Rows& rows, const SharedLinks& awaited);
   /// The triggers up to this one that are not claimed by now have no part here.
   void note_numbered(TriggerId last) { claimed_ = last; }
+  /// At least those of all triggers, once for each of their modules.
+  int64_t windows() const { return demand_.windows() + put_off_.windows() + narrowed_windows_; }
   /// At least the samples that are needed, over all modules.
   int64_t size();
   /// Those of the overfull nodes that new triggers wait for, once for each.
@@ -120,13 +117,17 @@ class ClaimBook {
   static ModuleId place_of(ModuleId module, const Readout& readout);
   bool is_overfull(const Readout& readout) const;
   bool is_resting(const Readout& readout) const;
-  void note_endangered(SampleIndex first, std::span<const ModuleId> modules);
+  void note_endangered(const Rows& rows);
+  ModuleList awaited_modules(const TriggerRow& row, const SharedLinks& awaited) const;
+  /// False unless it is narrowed.
+  bool release_narrowed(const TriggerRow& row);
   static void start_afresh(Readout& readout);
   void count_awaiting(const SharedLinks& awaited, int64_t sign);
   void review_cover(Readout& readout);
   void spread_changes(ModuleId module);
   static void note_changes(Readout& readout, size_t place, const SampleSet& changed);
-  static Listing list_claims(const Demand& demand, ModuleId module, const SampleSet& spans, size_t room);
+  template <class Ranges>
+  static Listing list_claims(const Ranges& demand, ModuleId module, const SampleSet& spans, size_t room);
   SampleSet put_claims(const Readout& readout, uint32_t place, const SampleSet& spans, size_t& room,
                        Keep& keep);
   Spans put_changes(Readout& readout, Keep& keep);
@@ -139,10 +140,11 @@ class ClaimBook {
   std::vector<Readout> readouts_;
   std::span<const uint32_t> own_;
   std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
-  int64_t windows_ = 0;                             ///< Of all triggers, once for each of their modules.
-  Demand demand_;
-  PutOffClaims put_off_;
+  OwnModules modules_;
+  CoarseDemand demand_{modules_};
+  PutOffClaims put_off_{modules_};
   Demand narrowed_demand_;
+  int64_t narrowed_windows_ = 0;
   absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
   absl::flat_hash_map<SharedLinks, int64_t> awaiting_;  ///< How many of those await just these links.
   int64_t least_size_ = 0;                              ///< Of `demand_`, since that was last worked out.

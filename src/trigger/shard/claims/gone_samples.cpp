@@ -19,7 +19,7 @@ void GoneSamples::on_kept(uint32_t readout, const Kept& kept) {
   }
 }
 
-bool GoneSamples::overlaps(SampleRange samples, const ModuleList& modules) const {
+bool GoneSamples::overlaps(SampleRange samples, std::span<const ModuleId> modules) const {
   return std::ranges::any_of(modules, [&](ModuleId module) {
     return std::ranges::any_of(sets_.nodes[sets_.of_module[module.value]], [&](uint32_t readout) {
       const Gone& gone = by_node_[readout];

@@ -19,7 +19,7 @@ class GoneSamples {
   explicit GoneSamples(const Config& config) : config_(config), sets_(config) {}
 
   void on_kept(uint32_t readout, const Kept& kept);
-  bool has_any(SampleRange samples, const ModuleList& modules) const {
+  bool has_any(SampleRange samples, std::span<const ModuleId> modules) const {
     return samples.begin < end_ && overlaps(samples, modules);
   }
 
@@ -29,7 +29,7 @@ class GoneSamples {
     std::map<ModuleId, SampleSet> named;
   };
 
-  bool overlaps(SampleRange samples, const ModuleList& modules) const;
+  bool overlaps(SampleRange samples, std::span<const ModuleId> modules) const;
 
   const Config& config_;
   NodeSets sets_;

@@ -1,7 +1,6 @@
 #include "trigger/shard/claims/keeper.h"
 
 #include "trigger/model/keep_turns.h"
-#include "trigger/model/prefetch.h"
 
 namespace pluck {
 namespace {
@@ -13,14 +12,9 @@ constexpr size_t most_asked_out_of_turn = 10ms / KeepTurns::least_turn;
 constexpr Duration recent_past = 300ms;
 constexpr Duration recent_step = 100ms;
 constexpr Duration least_buffer_for_recent = 2s;
-constexpr size_t few_triggers = 2048;
+constexpr size_t few_batches = 256;
 /// Most triggers are saved before their nodes' next turn. This is more than a round brings.
-constexpr size_t most_released = 1U << 18;
-
-template <class T>
-const T& ahead_of(const T& item, const std::vector<T>& items) {
-  return items[std::min(&item - items.data() + prefetch_distance, items.size() - 1)];
-}
+constexpr size_t most_released = 1U << 16;
 
 /// No sum of a few such lengths overflows.
 constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
@@ -57,38 +51,21 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
   if (orders.inherited) {
     passes().inherit(*orders.inherited);
   }
-  auto modules = orders.modules.begin();
-  for (const ClaimOrder& claim : orders.claims) {
-    entries_.prefetch(ahead_of(claim, orders.claims).id);
-    TriggerPart part{claim.id, claim.samples, {modules, modules + claim.modules}};
-    modules += claim.modules;
-    budget.spend_on_trigger(part.modules.size());
-    claims_.claim(part);
-    const TriggerId id = part.id;
-    const uint32_t sets = unsecured_.add(id, part.modules);
-    awaited_sets_ += sets;
-    if (sets == 0) {
-      without_modules_.push_back(id);
-    }
-    entries_.try_emplace(id, std::move(part), sets);
+  for (Rows& rows : orders.claims) {
+    budget.spend(Budget::per_trigger * rows.size() + rows.batch().modules.size());
+    claim(std::move(rows));
   }
   claims_.note_numbered(orders.numbered);
-  for (const auto& [id, awaited] : orders.narrows) {
-    Entry& entry = entries_.at(id);
-    budget.spend_on_trigger(entry.part.modules.size());
-    narrow(entry, awaited);
+  const int64_t windows = claims_.windows();
+  for (const auto& [rows, awaited] : orders.narrows) {
+    budget.spend(2 * Budget::per_trigger * rows.set.size());
+    narrow(rows, awaited);
   }
-  for (const TriggerId& id : orders.releases) {
-    entries_.prefetch(ahead_of(id, orders.releases));
-    const auto found = entries_.find(id);
-    PLUCK_CHECK(found != entries_.end());
-    if (const Entry& entry = found->second; entry.is_claimed) {
-      budget.spend_on_trigger(entry.part.modules.size());
-      claims_.release(entry.part);
-    }
-    awaited_sets_ -= found->second.unsecured;
-    entries_.erase(found);
+  for (const NamedRows rows : orders.releases) {
+    budget.spend(Budget::per_trigger + rows.set.size());
+    release(rows);
   }
+  budget.spend(std::max<int64_t>(0, windows - claims_.windows()));
   lags_.note_behind(orders.behind);
   if (orders.is_rank_confirmed) {
     routes_.on_rank_answer(*orders.is_rank_confirmed);
@@ -98,19 +75,32 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
   }
 }
 
-/// Narrowed claims are dear, so a shard with none of the awaited links has none.
-void Keeper::narrow(Entry& entry, const SharedLinks& awaited) {
-  const auto is_awaited = [&](ModuleId module) {
-    return awaited->overlaps(config_.detector.links_of(module));
-  };
-  if (!entry.is_claimed) {
-    return;
+void Keeper::claim(Rows rows) {
+  claims_.claim(rows);
+  const auto [name, all] = rows.named();
+  const RowSet bare = rows.where([](const TriggerRow& row) { return row.modules.empty(); });
+  if (!bare.empty()) {
+    without_modules_.push_back({name, bare});
   }
-  entry.is_claimed = std::ranges::any_of(entry.part.modules, is_awaited);
-  if (entry.is_claimed) {
-    claims_.narrow(entry.part, awaited);
-  } else {
-    claims_.release(entry.part);
+  unsecured_.add(rows, all - bare);
+  triggers_ += rows.size();
+  PLUCK_CHECK(entries_.emplace(name, Entry{std::move(rows), all}).second);
+}
+
+void Keeper::narrow(NamedRows rows, const SharedLinks& awaited) {
+  Entry& entry = entries_.at(rows.batch);
+  entry.claimed -= claims_.narrow(entry.unsaved & (rows.set & entry.claimed), awaited);
+}
+
+void Keeper::release(NamedRows rows) {
+  const auto found = entries_.find(rows.batch);
+  PLUCK_CHECK(found != entries_.end() && (rows.set - found->second.unsaved.set()).empty());
+  Entry& entry = found->second;
+  claims_.release(entry.unsaved & (rows.set & entry.claimed));
+  triggers_ -= rows.set.size();
+  entry.unsaved -= rows.set;
+  if (entry.unsaved.empty()) {
+    entries_.erase(found);
   }
 }
 
@@ -172,10 +162,13 @@ void Keeper::send_keeps() {
 }
 
 void Keeper::free_spare_memory() {
-  if (unsecured_.size() > 2 * awaited_sets_ + most_released) {
-    unsecured_.erase_if([this](TriggerId id) { return !entries_.contains(id); });
+  if (unsecured_.size() > 2 * triggers_ + most_released) {
+    unsecured_.erase_if([this](NamedRows rows) {
+      const auto found = entries_.find(rows.batch);
+      return found == entries_.end() || !found->second.unsaved.set().overlaps(rows.set);
+    });
   }
-  if (entries_.capacity() > 16 * entries_.size() + few_triggers) {
+  if (entries_.capacity() > 16 * entries_.size() + few_batches) {
     entries_.rehash(0);
   }
 }
@@ -206,16 +199,17 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
   report.answers.push_back({readout, std::move(kept), answer->asked_at, work});
 }
 
-void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
+/// A trigger whose claim found samples gone is never secured.
+void Keeper::list_secured(std::vector<NamedRows>& secured, Budget& budget) {
   std::ranges::copy(std::exchange(without_modules_, {}), std::back_inserter(secured));
-  for (std::optional<TriggerId> id; !budget.is_spent() && (id = unsecured_.take());) {
+  for (std::optional<NamedRows> next; !budget.is_spent() && (next = unsecured_.take());) {
     budget.spend(Budget::per_trigger);
-    if (const auto found = entries_.find(*id); found != entries_.end()) {
-      --awaited_sets_;
-      Entry& entry = found->second;
-      entry.is_too_late = entry.is_too_late || gone_.has_any(entry.part.samples, entry.part.modules);
-      if (--entry.unsecured == 0 && !entry.is_too_late) {
-        secured.push_back(*id);
+    if (const auto found = entries_.find(next->batch); found != entries_.end()) {
+      Rows rows = found->second.unsaved & next->set;
+      budget.spend(rows.size() + rows.windows());
+      rows -= rows.where([this](const TriggerRow& row) { return gone_.has_any(row.samples, row.modules); });
+      if (const RowSet acknowledged = unsecured_.sift(rows); !acknowledged.empty()) {
+        secured.push_back({next->batch, acknowledged});
       }
     }
   }

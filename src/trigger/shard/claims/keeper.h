@@ -12,17 +12,10 @@
 
 namespace pluck {
 
-/// The half of a shard that deals with its readout nodes. It has the shard's parts of the unsaved triggers,
+/// The half of a shard that deals with its readout nodes. It has the unsaved triggers on their modules,
 /// sends their claims in Keeps, and says which of them are secured.
 class Keeper {
  public:
-  struct Entry {
-    TriggerPart part;
-    uint32_t unsecured = 0;    ///< How many of its sets of nodes have yet to acknowledge it.
-    bool is_claimed = true;    ///< Until an interim record has all of the part's samples.
-    bool is_too_late = false;  ///< Its claim found samples gone, so it is never secured.
-  };
-
   Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
          Epoch epoch);
 
@@ -41,11 +34,18 @@ class Keeper {
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardReport& report);
 
   /// Goes on while the budget lasts.
-  void list_secured(std::vector<TriggerId>& secured, Budget& budget);
+  void list_secured(std::vector<NamedRows>& secured, Budget& budget);
   void audit(ShardAudit& audit);
 
  private:
-  void narrow(Entry& entry, const SharedLinks& awaited);
+  struct Entry {
+    Rows unsaved;
+    RowSet claimed;  ///< A row is until an interim record has all of its samples here.
+  };
+
+  void claim(Rows rows);
+  void narrow(NamedRows rows, const SharedLinks& awaited);
+  void release(NamedRows rows);
   void review(const ReadoutReview& review, const ShardFacts& facts);
   SampleRange recent_frames(const ReadoutReview& review) const;
   void send_keeps();
@@ -55,7 +55,8 @@ class Keeper {
   const Config& config_;
   std::span<const uint32_t> own_;  ///< The readout nodes.
   Epoch epoch_;
-  absl::flat_hash_map<TriggerId, Entry> entries_;
+  absl::flat_hash_map<TriggerId, Entry> entries_;  ///< By batch.
+  size_t triggers_ = 0;
   ClaimBook claims_;
   ReadoutRoutes routes_;
   std::vector<ReadoutState> readouts_;  ///< As much of it as the LagWatch reads.
@@ -64,10 +65,9 @@ class Keeper {
   std::vector<bool> is_due_;
   size_t first_polled_ = 0;  ///< The place in `own_` at which the next review begins to send Keeps.
 
-  Unsecured unsecured_{config_};  ///< It may have triggers that were released since.
-  size_t awaited_sets_ = 0;       ///< The sum of Entry::unsecured.
+  Unsecured unsecured_{config_, own_};  ///< It may have triggers that were released since.
   GoneSamples gone_{config_};
-  std::vector<TriggerId> without_modules_;
+  std::vector<NamedRows> without_modules_;
 };
 
 }  // namespace pluck

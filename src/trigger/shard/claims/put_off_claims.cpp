@@ -1,5 +1,8 @@
 #include "trigger/shard/claims/put_off_claims.h"
 
+#include "trigger/model/demand.h"
+#include "trigger/model/hull.h"
+
 namespace pluck {
 namespace {
 
@@ -7,43 +10,37 @@ namespace {
 constexpr Duration usual_delay = 250ms;
 /// So many claims would slow the saving down, and so bring more claims.
 constexpr int64_t many_windows = 4096;
-/// With those, it is what a full ScatteredBacklog takes at well under the rate that can be saved.
-constexpr Duration longest_delay = 750ms;
 
 }  // namespace
 
-bool PutOffClaims::add(TriggerId id, SampleRange frames, std::span<const ModuleId> modules) {
-  if (frames.empty() || (frames & allowed_) != frames || frames.size() > Demand::most_short_samples ||
-      modules.empty() || !windows_.can_add(id)) {
-    return false;
+RowSet PutOffClaims::add(const Rows& rows, Instant now) {
+  Note note{now};
+  const RowSet taken = rows.where([&](const TriggerRow& row) {
+    const SampleRange frames = whole_frames(row.samples);
+    if (!lies_within(frames, allowed_) || frames.empty() || frames.size() > Demand::most_short_samples) {
+      return false;
+    }
+    const int64_t windows = own_.count_in(row);
+    note.sum.add({windows, windows * frames.size()});
+    return windows > 0;
+  });
+  if (!taken.empty()) {
+    sum_.add(note.sum);
+    held_.add(rows & taken, note);
   }
-  windows_.add(id, frames, modules);
-  unmarked_ = id;
-  count_ += std::ssize(modules);
-  samples_ += frames.size() * std::ssize(modules);
-  return true;
+  return taken;
 }
 
-bool PutOffClaims::remove(TriggerId id, SampleRange frames, size_t modules) {
-  if (!windows_.remove(id)) {
-    return false;
-  }
-  count_ -= static_cast<int64_t>(modules);
-  samples_ -= frames.size() * static_cast<int64_t>(modules);
-  return true;
+RowSet PutOffClaims::remove(const Rows& rows) {
+  return held_.remove(rows, [this](const Note& note) { sum_.add(note.sum, -1); });
 }
 
-void PutOffClaims::review(Instant now, absl::FunctionRef<void(ModuleId, SampleRange)> claim) {
-  if (const std::optional<TriggerId> last = std::exchange(unmarked_, std::nullopt)) {
-    marks_.push_back({now, *last});
-  }
-  const Duration delay = count_ < many_windows ? usual_delay : longest_delay;
-  for (; !marks_.empty() && marks_.front().at + delay <= now; marks_.pop_front()) {
-    windows_.remove_through(marks_.front().last, [&](ModuleId module, SampleRange frames) {
-      samples_ -= frames.size();
-      --count_;
-      claim(module, frames);
-    });
+void PutOffClaims::review(Instant now, absl::FunctionRef<void(const Rows&)> claim) {
+  const Duration delay = sum_.windows < many_windows ? usual_delay : longest_delay;
+  while (!held_.empty() && held_.front().note.since + delay <= now) {
+    const auto [rows, note] = held_.take_front();
+    sum_.add(note.sum, -1);
+    claim(rows);
   }
 }
 

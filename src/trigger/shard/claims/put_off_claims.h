@@ -2,10 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <optional>
 
-#include "trigger/model/demand.h"
+#include "trigger/model/held_rows.h"
+#include "trigger/shard/claims/own_modules.h"
 
 namespace pluck {
 
@@ -17,32 +17,38 @@ namespace pluck {
 /// those that are still unsaved after a moment are claimed. No Keep speaks for a trigger that is here.
 class PutOffClaims {
  public:
+  /// While thousands wait. It is what a full ScatteredBacklog takes at well under the rate that can be saved.
+  static constexpr Duration longest_delay = 750ms;
+
+  /// They must outlive it.
+  explicit PutOffClaims(const OwnModules& own) : own_(own) {}
+
   /// Windows within these frames may be put off from now on.
   void allow(SampleRange frames) { allowed_ = frames; }
-  /// False if the window must be claimed now. The numbers ascend.
-  bool add(TriggerId id, SampleRange frames, std::span<const ModuleId> modules);
-  /// Whether it was there.
-  bool remove(TriggerId id, SampleRange frames, size_t modules);
+  /// Returns those that it has put off. The others must be claimed now. The numbers ascend.
+  RowSet add(const Rows& rows, Instant now);
+  /// Returns those that were here.
+  RowSet remove(const Rows& rows);
   /// Gives up those that have waited long enough.
-  void review(Instant now, absl::FunctionRef<void(ModuleId, SampleRange)> claim);
+  void review(Instant now, absl::FunctionRef<void(const Rows&)> claim);
 
-  std::optional<TriggerId> first() const { return windows_.first(); }
-  /// Their lengths, once for each module.
-  int64_t samples() const { return samples_; }
+  std::optional<TriggerId> first() const {
+    return held_.empty() ? std::nullopt : std::optional(held_.front().rows.front().id);
+  }
+  // A row counts in these until the last of its batch has left.
+  int64_t windows() const { return sum_.windows; }
+  int64_t samples() const { return sum_.samples; }
 
  private:
-  /// The triggers up to `last` had come by then.
-  struct Mark {
-    Instant at;
-    TriggerId last;
+  struct Note {
+    Instant since;
+    WindowSum sum;
   };
 
+  const OwnModules& own_;
   SampleRange allowed_;
-  RecentWindows windows_;
-  std::deque<Mark> marks_;
-  std::optional<TriggerId> unmarked_;  ///< The last that has come since the latest mark.
-  int64_t count_ = 0;                  ///< Of the windows, once for each module.
-  int64_t samples_ = 0;
+  HeldRows<Note> held_;
+  WindowSum sum_;
 };
 
 }  // namespace pluck

@@ -207,6 +207,7 @@ void Dispatcher::review(Budget& budget) {
       break;
     }
     budget.spend(work_per_job + order->job.wanted.size());
+    order->lag = now - order->created;
     const auto [group, end] = std::pair(order->group, order->end);
     due_retries_.add(group, end, std::move(*order));
   }
@@ -364,7 +365,7 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
   // load.
   if (queues_[order.group][order.job.job_class].waiting.empty()) {
-    relief_.count_batch(groups_[order.group], report.parts, world_.now());
+    relief_.count_batch(groups_[order.group], order.job.job_class, report.parts, world_.now());
   }
   passes_.on_report(order.job, report.parts);
   Progress progress{order.task};
@@ -388,8 +389,13 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
     note_failure_at(*builder, order);
   }
   deliveries_.on_report(order, report.parts, world_.now());
-  finished_.push_back(
-      {order.group, order.created, sent, world_.now(), order.job.relieved, std::move(report.parts)});
+  finished_.push_back({order.group, order.created, sent, world_.now(), order.job.relieved,
+                       std::move(report.parts), order.lag});
+  // An attempt that has failed for any other reason is no part of the links' lag.
+  if (std::ranges::any_of(finished_.back().parts,
+                          [](const Part& part) { return !part.deferred.empty() && part.lag_time == 0ns; })) {
+    order.created = world_.now();
+  }
   queues_[order.group][order.job.job_class].bytes_finished += order.bytes - retries_.missing_bytes(order);
   settle(std::move(order), progress);
   return progress;

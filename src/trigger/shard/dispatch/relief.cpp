@@ -1,8 +1,10 @@
 #include "trigger/shard/dispatch/relief.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace pluck {
 namespace {
@@ -10,27 +12,60 @@ namespace {
 /// Six late parts in a row reach the limit, and so does a third of all parts in the long run.
 constexpr double parts_in_average = 16;
 constexpr double most_late_share = 0.3;
-constexpr size_t builders_per_relieved = 5;
+constexpr double most_relieved_share = 0.4;
+/// A part is slow if it takes half again as long as is usual in its batch, and this much more.
+constexpr Duration slow_margin = 8ms;
+constexpr size_t least_parts_to_compare = 3;
 constexpr Duration shortest_spell = 2s;
 constexpr Duration longest_spell = 32s;
 constexpr int relapse_factor = 4;
 
+/// Others would have waited as long for the links.
+Duration own_time(const Part& part) {
+  return part.whole_time - part.lag_time;
+}
+
+/// A part that is larger than the usual one may take that many times as long.
+bool is_slow_beside(const Part& usual, const Part& part) {
+  const double times_larger = static_cast<double>(part.pack.blob.size) /
+                              static_cast<double>(std::max<uint64_t>(usual.pack.blob.size, 1));
+  return seconds(own_time(part) - slow_margin) > 1.5 * std::max(times_larger, 1.0) * seconds(own_time(usual));
+}
+
 }  // namespace
 
-void Relief::count_batch(const ReadoutGroup& group, std::span<const Part> parts, Instant now) {
-  const auto is_relieved = [this](uint32_t builder) { return relieved_.contains(builder); };
+void Relief::count_batch(const ReadoutGroup& group, JobClass job_class, std::span<const Part> parts,
+                         Instant now) {
+  absl::InlinedVector<const Part*, 16> judged;
   for (const Part& part : parts) {
     // Others would do no better with the links of a readout node that is out.
-    if (part.builder >= builders_.size() || !part.deferred.empty() || is_relieved(part.builder)) {
-      continue;
-    }
-    double& share = builders_[part.builder].late_share;
-    share += ((part.was_late ? 1 : 0) - share) / parts_in_average;
-    if (share > most_late_share &&
-        std::ranges::count_if(group.builders, is_relieved) * builders_per_relieved < group.builders.size()) {
-      relieve(part.builder, now);
+    if (part.builder < builders_.size() && part.deferred.empty() && !relieved_.contains(part.builder)) {
+      judged.push_back(&part);
     }
   }
+  // Bulk parts wait for other work on purpose. Builders of version 5 give no times.
+  const bool has_standard =
+      !is_bulk(job_class) && judged.size() >= least_parts_to_compare && judged.front()->whole_time > 0ns;
+  const size_t middle = (judged.size() - 1) / 2;
+  if (has_standard) {
+    std::ranges::stable_sort(judged, {}, [](const Part* part) { return own_time(*part); });
+  }
+  // The slowest go first, since few may be relieved.
+  for (const Part* part : std::views::reverse(judged)) {
+    const bool is_slow = has_standard ? is_slow_beside(*judged[middle], *part) : part->was_late;
+    double& share = builders_[part->builder].late_share;
+    share += ((is_slow ? 1 : 0) - share) / parts_in_average;
+    if (share > most_late_share && has_room(group)) {
+      relieve(part->builder, now);
+    }
+  }
+}
+
+bool Relief::has_room(const ReadoutGroup& group) const {
+  const auto count =
+      std::ranges::count_if(group.builders, [this](uint32_t builder) { return relieved_.contains(builder); });
+  return count == 0 ||
+         static_cast<double>(count + 1) <= most_relieved_share * static_cast<double>(group.builders.size());
 }
 
 void Relief::relieve(uint32_t index, Instant now) {

@@ -13,13 +13,13 @@ namespace pluck {
 /// its samples: other builders make its parts, and it gets no batches and no copies.
 ///
 /// Only work shows whether a host has recovered, so it gets its work back when the spell ends. A relapse
-/// earns a longer spell. Its samples cross the network three times meanwhile, so few of a group are relieved
+/// earns a longer spell. Its samples cross the network twice meanwhile, so few of a group are relieved
 /// at once.
 class Relief {
  public:
   explicit Relief(size_t builders) : builders_(builders) {}
 
-  void count_batch(const ReadoutGroup& group, std::span<const Part> parts, Instant now);
+  void count_batch(const ReadoutGroup& group, JobClass job_class, std::span<const Part> parts, Instant now);
   /// For a builder that has shown in another way that it cannot work.
   void relieve(uint32_t index, Instant now);
   /// Ends the spells that are over.
@@ -33,6 +33,8 @@ class Relief {
     Duration spell{};
     Instant relieved_until{};
   };
+
+  bool has_room(const ReadoutGroup& group) const;
 
   std::vector<Builder> builders_;
   RangeSet<uint32_t> relieved_;

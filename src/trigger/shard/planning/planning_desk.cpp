@@ -17,13 +17,9 @@ void append(PieceBatch&& more, PieceBatch& batch) {
     batch = std::move(more);
     return;
   }
-  const auto first_list = static_cast<uint32_t>(batch.lists.size());
-  for (const auto [list, packs] : more.prefixes) {
-    batch.prefixes.push_back({first_list + list, packs});
-  }
-  batch.pieces.insert(batch.pieces.end(), more.pieces.begin(), more.pieces.end());
-  std::ranges::move(more.lists, std::back_inserter(batch.lists));
-  std::ranges::move(more.lacks, std::back_inserter(batch.lacks));
+  std::ranges::move(more.pieces, std::back_inserter(batch.pieces));
+  std::ranges::move(more.uses, std::back_inserter(batch.uses));
+  std::ranges::move(more.gaps, std::back_inserter(batch.gaps));
 }
 
 }  // namespace

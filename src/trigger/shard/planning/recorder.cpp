@@ -271,20 +271,28 @@ void Recorder::finish(SharedWindow& window) {
   to_release_.insert(to_release_.end(), uses.begin(), uses.end());
 }
 
-bool Recorder::list_once(SampleSource& source) {
+bool Recorder::add_use(SampleSource& source, uint32_t packs, uint32_t place) {
+  std::vector<PackUse>& uses = pieces_->uses;
+  PieceBatch::Piece& piece = pieces_->pieces.back();
   const bool is_new = std::exchange(source.last_round, round_) != round_;
-  if (is_new) {
-    source.list_place = pieces_->lists.size();
-    pieces_->lists.push_back(source.packs);
+  if (is_new || source.use_place < uses.size() - piece.uses || uses[source.use_place].count != packs) {
+    source.use_place = uses.size();
+    uses.push_back({source.packs, packs, static_cast<uint32_t>(source.packs->size())});
+    ++piece.uses;
   }
+  uses[source.use_place].rows.add(place);
   return is_new;
 }
 
 /// A piece names a job's packs as one list, so its size does not grow with the hosts of a group. It is final
 /// if `awaited` is null.
 void Recorder::add_piece(RowRef row, const SharedLinks& awaited) {
-  std::vector<ListPrefix>& prefixes = pieces_->prefixes;
-  const size_t first = prefixes.size();
+  const FetchBatch::Row& own = (*row.batch)[row.row];
+  std::vector<PieceBatch::Piece>& pieces = pieces_->pieces;
+  if (pieces.empty() || pieces.back().fetch != own.fetch || pieces.back().awaited != awaited) {
+    pieces.push_back({.fetch = own.fetch, .awaited = awaited});
+  }
+  pieces.back().rows.add(own.place);
   std::vector<Gap> missing;
   for (SampleSource& source : row.sources()) {
     if (source.is_window) {
@@ -292,8 +300,8 @@ void Recorder::add_piece(RowRef row, const SharedLinks& awaited) {
       PLUCK_CHECK(awaited != nullptr || window.is_finished());
       const auto too_early = std::ranges::lower_bound(window.pack_ends, row.samples().begin, std::greater{});
       // Putting a list into a page is the leader's work, and is paid for here.
-      budget_.spend(list_once(source) ? window.packs->size() : 0);
-      prefixes.push_back({window.list_place, static_cast<uint32_t>(too_early - window.pack_ends.begin())});
+      budget_.spend(add_use(source, too_early - window.pack_ends.begin(), own.place) ? window.packs->size()
+                                                                                     : 0);
       if (!window.missing.empty()) {
         add_gaps(window.missing, detector_.links_of(window.module), row.samples(), missing);
       }
@@ -302,24 +310,20 @@ void Recorder::add_piece(RowRef row, const SharedLinks& awaited) {
     const auto& task = static_cast<const Task&>(source);
     PLUCK_CHECK(task.packs != nullptr);
     PLUCK_CHECK(!task.is_awaiting || awaited != nullptr || !task.keeps_waiting(row.modules()));
-    if (task.pack_count > 0) {
-      if (list_once(source) && task.pack_count > 1) {
-        budget_.spend(work_per_pack * task.pack_count);
-      }
-      prefixes.push_back({task.list_place, task.pack_count});
+    if (task.pack_count > 0 && add_use(source, task.pack_count, own.place) && task.pack_count > 1) {
+      budget_.spend(work_per_pack * task.pack_count);
     }
     if (task.has_gaps) {
       add_gaps(task, row, detector_, missing);
     }
   }
-  budget_.spend_on_trigger(prefixes.size() - first + missing.size());
-  const bool has_lack = !missing.empty() || awaited != nullptr;
-  pieces_->pieces.push_back({row.id(), static_cast<uint32_t>(prefixes.size() - first), has_lack});
+  budget_.spend_on_trigger(row.sources().size() + missing.size());
   if (awaited != nullptr) {
     std::erase_if(missing, [&](const Gap& gap) { return gap.range.empty() || awaited->contains(gap.link); });
   }
-  if (has_lack) {
-    pieces_->lacks.push_back({std::move(missing), awaited});
+  if (!missing.empty()) {
+    pieces_->gaps.push_back({own.place, std::move(missing)});
+    ++pieces.back().gaps;
   }
 }
 

@@ -51,8 +51,8 @@ class Recorder {
   void list_packs(SharedWindow& window);
   void finish(SharedWindow& window);
   void add_piece(RowRef row, const SharedLinks& awaited);
-  /// Whether the source's packs were not in this round's pieces yet.
-  bool list_once(SampleSource& source);
+  /// The row of the last piece needs the source's first packs. Returns whether they are new to this round.
+  bool add_use(SampleSource& source, uint32_t packs, uint32_t place);
 
   Geometry detector_;
   Budget& budget_;

@@ -28,7 +28,7 @@ struct SampleSource : boost::intrusive_ref_counter<SampleSource, boost::thread_u
   uint64_t last_row = 0;    ///< The turn of the row that last took it up, so that a row lists it once.
   uint64_t last_stint = 0;  ///< That of the batch that last took it up, and its use there.
   uint32_t last_use = 0;
-  uint32_t list_place = 0;  ///< Where its packs are in the output of `last_round`.
+  uint32_t use_place = 0;  ///< Where its packs were last put in the output of `last_round`.
   uint64_t last_round = 0;
   PackList packs;                  ///< Null until a task's first report, or until a window's are listed.
   std::vector<UseRef> dependants;  ///< The uses that have rows waiting for it.

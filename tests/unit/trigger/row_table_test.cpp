@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <set>
+
+#include "support/heap_growth.h"
+#include "trigger/model/unsaved.h"
+
+namespace pluck {
+namespace {
+
+uint64_t any_below(uint64_t end) {
+  return *rc::gen::resize(100, rc::gen::inRange<uint64_t>(0, end));
+}
+
+RC_GTEST_PROP(RowTable, FindsWhatASetOfNumbersDoes, ()) {
+  LoggedTriggers table;
+  std::set<TriggerId> model;
+  TriggerBatchMaker maker;
+  TriggerId last;
+  for (int batch = 0; batch < 4; ++batch) {
+    for (uint64_t left = *rc::gen::element(1, 2, 63, 64); left > 0; --left) {
+      last = last + 1 + any_below(2);
+      maker.add({.id = last});
+      model.insert(last);
+    }
+    table.add(maker.finish({}, false));
+  }
+  while (!model.empty()) {
+    const TriggerId asked{any_below(last.value + 2)};
+    RC_ASSERT(static_cast<bool>(table.find(asked)) == model.contains(asked));
+    const auto expected = model.upper_bound(asked);
+    const LoggedTriggers::Found next = table.after(asked);
+    RC_ASSERT((next ? next->id.value : 0) == (expected == model.end() ? 0 : expected->value));
+    const LoggedTriggers::Found gone = next ? next : table.first();
+    RC_ASSERT(model.erase(gone->id) == 1U);
+    table.erase(*gone.entry, gone.set());
+  }
+  RC_ASSERT(table.empty());
+}
+
+/// As when one decision in a thousand is sent long before its window.
+TEST(RowTable, ARowThatLingersKeepsAFewKilobytes) {
+  constexpr uint64_t triggers = 100'000;
+  constexpr uint64_t lingering = 100;
+  const ModuleList modules(4);
+  UnsavedTriggers table;
+  TriggerBatchMaker maker;
+  const HeapGrowth growth;
+  for (TriggerId id{1}; id.value <= triggers; ++id) {
+    maker.add({.id = id, .modules = modules});
+    if (maker.is_full()) {
+      UnsavedBatch& batch = table.add(maker.finish({}, false));
+      table.erase(batch, batch.rows.where([](const TriggerRow& row) {
+        return row.id.value % (triggers / lingering) != 1;
+      }));
+    }
+  }
+  EXPECT_FALSE(table.empty());
+  EXPECT_LT(growth.bytes(), lingering * 10'000);
+}
+
+}  // namespace
+}  // namespace pluck
