@@ -8,6 +8,10 @@ namespace {
 constexpr Duration shortest_interval = 1ms;
 /// Well within the time for which a readout node lets a fetch wait.
 constexpr Duration longest_interval = 50ms;
+/// Each wake-up visits the state of every link, which has left the cache meanwhile. With this much of the
+/// interval for each link, that takes about a hundredth of the thread.
+constexpr Duration interval_per_link = 20us;
+constexpr Duration longest_interval_for_links = 4ms;
 constexpr int64_t wakes_per_core_second = 2500;
 
 /// What one thread is asked to do, which leaves it time to catch up. A frame costs as much as some more
@@ -30,7 +34,9 @@ Pacing choose_pacing(const Config& config, const Node& link_node, unsigned cores
       std::clamp<double>(std::ceil(load / thread_bytes_per_second), 1, std::min(own_cores, links)));
 
   const Duration fair_interval = Duration{1s} * processes * threads / (wakes_per_core_second * cores);
-  return {threads, std::clamp(fair_interval, shortest_interval, longest_interval), own_cores};
+  const Duration for_links = std::min(interval_per_link * links / threads, longest_interval_for_links);
+  return {threads, std::clamp(std::max(fair_interval, for_links), shortest_interval, longest_interval),
+          own_cores};
 }
 
 }  // namespace pluck

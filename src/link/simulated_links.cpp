@@ -6,6 +6,9 @@ namespace {
 /// A delay this short is made up for, however short the buffer is.
 constexpr Duration ordinary_delay = 250ms;
 
+/// A write costs more than a small frame does, so one takes as many frames as fit this.
+constexpr uint64_t turn_bytes = 2048;
+
 /// The end of the samples whose time has come.
 SampleIndex due_at(const Geometry& geometry, DetectorTime now) {
   return geometry.sample_from(std::max(now, detector_time(0)) + 1ns);
@@ -41,13 +44,18 @@ void SimulatedLinks::write_until(HostTime now) {
       link.boot = link.writer.next_boot();
     }
   }
-  // Frame by frame across the links, which is the order of the rings' memory.
+  // A few frames at a time across the links, which is the order of the rings' memory.
+  const auto frames = static_cast<int64_t>(std::max<uint64_t>(1, turn_bytes / geometry_.frame_bytes()));
   while (next_ < due) {
-    const SampleRange part = first_frame_part({next_, due});
+    const SampleRange turn{next_, std::min(due, start_of_frame(next_) + frames * frame_samples)};
     for (Link& link : links_) {
-      write(link, part, now);
+      for (SampleRange rest = turn; !rest.empty();) {
+        const SampleRange part = link.faults.empty() ? rest : first_frame_part(rest);
+        write(link, part, now);
+        rest.begin = part.end;
+      }
     }
-    next_ = part.end;
+    next_ = turn.end;
   }
 }
 

@@ -20,10 +20,16 @@ Pacing on_one_host(const Geometry& detector, uint32_t readouts, unsigned cores) 
 }
 
 TEST(Pacing, ProcessesWakeLessOftenTheMoreOfThemShareACore) {
-  EXPECT_EQ(on_one_host(wide, 10, 32).interval, 1ms);
+  EXPECT_EQ(on_one_host(wide, 50, 32).interval, 1ms);
   EXPECT_EQ(on_one_host(wide, 1500, 32).interval, 18750us);
   EXPECT_EQ(on_one_host(wide, 150, 2).interval, 30ms);
   EXPECT_EQ(on_one_host(wide, 1500, 2).interval, 50ms);
+}
+
+TEST(Pacing, AThreadWakesLessOftenTheMoreLinksItHas) {
+  EXPECT_EQ(on_one_host(deep, 5, 32).interval, 1ms);
+  EXPECT_EQ(on_one_host(wide, 10, 32).interval, 3ms);
+  EXPECT_EQ(on_one_host(wide, 5, 32).interval, 4ms);
 }
 
 TEST(Pacing, ThreadsFollowTheLoadAsFarAsThereAreCores) {
