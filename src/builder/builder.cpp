@@ -30,10 +30,14 @@ bool is_sensible(const Job& job, const Geometry& detector) {
 }
 
 /// A larger pack might not fit a blob.
-bool has_small_parts(Job job, const Sites& sites, const Geometry& detector) {
+bool has_small_parts(const Job& job, const Sites& sites, const Geometry& detector) {
+  if (bytes_of(job, detector) <= max_part_bytes) {
+    return true;
+  }
+  Job part = job;
   return std::ranges::all_of(sites.cut(job), [&](const auto& site) {
-    job.only = site.second;
-    return bytes_of(job, detector) <= max_part_bytes;
+    part.only = site.second;
+    return bytes_of(part, detector) <= max_part_bytes;
   });
 }
 
@@ -110,6 +114,7 @@ class Builder : public Machine {
       world_.close(leader);
     } else {
       blobs_->spare(sites_.storage_beside(job.relieved), job.unheard);
+      join_ranges(job);  // Once, instead of in each part.
       batches_.start(leader, std::move(job));
     }
   }

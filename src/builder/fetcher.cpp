@@ -9,6 +9,9 @@ constexpr uint64_t most_request_bytes = 256U << 10;
 /// As many as a World has workers at most.
 constexpr size_t most_readings_at_once = 8;
 
+/// For samples that its own host's links are about to write. After that their node is asked.
+constexpr Duration longest_ring_wait = 10ms;
+
 /// To a host whose parts are taken over. The one for bulk work comes after these.
 constexpr uint32_t urgent_lines = 4;
 
@@ -85,9 +88,24 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft, Worker worker) {
     }
   }
   if (!reads.empty()) {
-    read_rings(draft, std::move(reads), worker, Delivery::in_place);
+    read_when_written({draft, std::move(reads), worker, world_.now()});
   }
   draft->pass_on_if_complete();
+}
+
+/// Most jobs have a window that has only just ended. To ask the node would cost as much as the copy does.
+void Fetcher::read_when_written(NearReads near) {
+  const Instant now = world_.now();
+  Duration wait{};
+  for (const RingReading::Read& read : near.reads) {
+    wait = std::max(wait, read.rings->time_until_written(read.request.pieces, world_.clock()));
+  }
+  near.draft->note_lag(now - near.since);
+  if (wait > 0ns && wait <= near.since + longest_ring_wait - now) {
+    unwritten_.emplace(now + wait, std::move(near));
+  } else {
+    read_rings(near.draft, std::move(near.reads), near.worker, Delivery::in_place);
+  }
 }
 
 void Fetcher::read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<RingReading::Read> reads,
@@ -121,6 +139,10 @@ void Fetcher::read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<Ri
 
 Instant Fetcher::step() {
   offloads_.step();
+  // One in each step, so that messages pass in between.
+  if (!unwritten_.empty() && unwritten_.begin()->first <= world_.now()) {
+    read_when_written(std::move(unwritten_.extract(unwritten_.begin()).mapped()));
+  }
   const Instant now = world_.now();
   if (timer_.has_rung(now)) {
     for (const uint32_t failed : open_.check(now)) {
@@ -141,7 +163,8 @@ Instant Fetcher::step() {
   if (!cap_.is_fixed()) {
     ask_through_wide_window(now);
   }
-  return std::min(timer_.due(), yields && has_waiting() ? wide_.busy_until() : never);
+  return std::min({timer_.due(), yields && has_waiting() ? wide_.busy_until() : never,
+                   unwritten_.empty() ? never : unwritten_.begin()->first});
 }
 
 bool Fetcher::has_waiting() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -14,10 +15,10 @@ namespace pluck {
 
 /// Fills drafts from the readout nodes.
 ///
-/// Samples on the builder's own host are copied from the rings if they are there, and otherwise asked for at
-/// once. Other hosts send theirs compressed. Requests to them go out as the Cap allows, earlier classes first
-/// and sources in shuffled order, and no source gets more than half of the cap. Of what then still waits, one
-/// source at a time is asked for as much as the WideWindow allows.
+/// Samples on the builder's own host are copied from the rings if they are there or moments away, and
+/// otherwise asked for at once. Other hosts send theirs compressed. Requests to them go out as the Cap
+/// allows, earlier classes first and sources in shuffled order, and no source gets more than half of the cap.
+/// Of what then still waits, one source at a time is asked for as much as the WideWindow allows.
 ///
 /// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
 /// node that is silent, slow or wrong is disconnected, and its pieces are handed back, so it delays a part
@@ -46,6 +47,14 @@ class Fetcher {
   uint64_t wide_bytes() const { return cap_.is_fixed() ? 0 : wide_.bytes(); }
 
  private:
+  struct NearReads {
+    std::shared_ptr<PackDraft> draft;
+    std::vector<RingReading::Read> reads;
+    Worker worker = Worker::none;
+    Instant since;
+  };
+
+  void read_when_written(NearReads near);
   /// What is not in the rings is then asked for with the delivery `otherwise`.
   void read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<RingReading::Read> reads,
                   Worker worker, Delivery otherwise);
@@ -65,6 +74,7 @@ class Fetcher {
   std::vector<bool> is_on_own_host_;  ///< By readout node.
   Offloads offloads_;
   std::vector<std::unique_ptr<PieceWriter>> idle_writers_;
+  std::multimap<Instant, NearReads> unwritten_;  ///< By when to look again.
   RequestList request_list_;
   /// These two outlive the requests below, which hold loans of them.
   Cap cap_;

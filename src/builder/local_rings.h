@@ -5,6 +5,7 @@
 
 #include "format/piece_store.h"
 #include "format/readout_messages.h"
+#include "ring/link_pace.h"
 #include "ring/ring.h"
 #include "ring/spent_times.h"
 
@@ -23,6 +24,8 @@ class LocalRings {
   /// False if any sample is not in the rings.
   bool complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const;
   void plan_reading(std::span<const Piece> pieces, ReadAhead& ahead) const;
+  /// How long to wait until the links may have written the pieces, whose ranges ascend. Zero if they have.
+  Duration time_until_written(std::span<const Piece> pieces, DetectorTime clock) const;
 
  private:
   std::span<const Ring> rings_of(const Piece& piece) const;
@@ -32,7 +35,9 @@ class LocalRings {
   Geometry geometry_;
   std::vector<LinkId> links_;
   SpentTimes spent_;
+  LinkPace pace_;
   std::vector<Ring> rings_;
+  std::vector<uint32_t> place_of_;  ///< By link: the place of the first ring that is not of an earlier one.
 };
 
 /// A readout node's rings, or null while they cannot be read here.

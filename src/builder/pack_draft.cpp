@@ -14,7 +14,11 @@ uint64_t bytes_of(const Job& job, const Geometry& detector) {
   uint64_t samples = 0;
   for (const ModuleRanges& wanted : job.wanted) {
     const LinkRange all = detector.links_of(wanted.module);
-    const uint64_t links = job.only.empty() ? all.size() : length_of(RangeSet<LinkId>{{all}} & job.only);
+    uint64_t links = job.only.empty() ? all.size() : 0;
+    for (auto next = std::ranges::upper_bound(job.only.ranges, all.begin, {}, &LinkRange::end);
+         next != job.only.ranges.end() && next->begin < all.end; ++next) {
+      links += (*next & all).size();
+    }
     for (const SampleRange range : wanted.ranges) {
       samples += links * range.size();
     }
@@ -22,17 +26,30 @@ uint64_t bytes_of(const Job& job, const Geometry& detector) {
   return samples * detector.sample_bytes();
 }
 
+void join_ranges(Job& job) {
+  for (auto& [module, ranges] : job.wanted) {
+    if (std::ranges::adjacent_find(ranges, [](SampleRange a, SampleRange b) { return a.end >= b.begin; }) ==
+        ranges.end()) {
+      continue;
+    }
+    std::ranges::sort(ranges, {}, &SampleRange::begin);
+    auto last = ranges.begin();
+    for (const SampleRange range : ranges) {
+      if (range.begin <= last->end) {
+        last->end = std::max(last->end, range.end);
+      } else {
+        *++last = range;
+      }
+    }
+    ranges.erase(last + 1, ranges.end());
+  }
+}
+
 PackDraft::PackDraft(Job job, const Geometry& detector, Complete on_complete)
     : job_(std::move(job)), detector_(detector), on_complete_(std::move(on_complete)) {
+  join_ranges(job_);
   RangeSet<LinkId>& links = outcome_.part.links;
-  for (ModuleRanges& wanted : job_.wanted) {
-    std::ranges::sort(wanted.ranges);
-    SampleSet joined;
-    joined.ranges.reserve(wanted.ranges.size());
-    for (const SampleRange range : wanted.ranges) {
-      joined.add(range);
-    }
-    wanted.ranges = std::move(joined.ranges);
+  for (const ModuleRanges& wanted : job_.wanted) {
     links.add(detector_.links_of(wanted.module));
   }
   if (!job_.only.empty()) {
@@ -84,7 +101,10 @@ PackDraft::Finished PackDraft::finish() {
     return finished;
   }
   // In order of link, so that a record's samples lie close together.
-  std::ranges::stable_sort(received_, {}, [](const Received& got) { return got.stored.piece.links.begin; });
+  const auto first_link = [](const Received& got) { return got.stored.piece.links.begin; };
+  if (!std::ranges::is_sorted(received_, {}, first_link)) {
+    std::ranges::stable_sort(received_, {}, first_link);
+  }
   PackIndex index{.format = PieceCoding::of(detector_).pack_format};
   index.pieces.reserve(received_.size());
   for (auto next = received_.begin(); next != received_.end();) {

@@ -10,6 +10,8 @@ namespace pluck {
 
 /// The samples that a job asks for, counting twice what it names twice.
 uint64_t bytes_of(const Job& job, const Geometry& detector);
+/// Sorts each module's ranges, none of which is empty, and joins those that touch.
+void join_ranges(Job& job);
 
 /// A part whose pieces are coming in. It holds them as they arrived, and at the end compresses those that
 /// came raw.

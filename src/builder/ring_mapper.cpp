@@ -13,11 +13,13 @@ constexpr Duration look_interval = 500ms;
 RingMapper::RingMapper(const Config& config, const Node& self) : config_(config) {
   std::vector<uint32_t> readouts;
   for (const Node& node : config.nodes_of(Role::readout)) {
-    if (node.host == self.host && config.detector.frame_bytes() >= least_frame_bytes) {
+    if (node.host == self.host) {
       readouts.push_back(node.index);
     }
   }
-  if (!readouts.empty()) {
+  const size_t builders = std::ranges::count(config.nodes_of(Role::builder), self.host, &Node::host);
+  if (!readouts.empty() &&
+      (config.detector.frame_bytes() >= least_frame_bytes || readouts.size() <= builders)) {
     thread_ = std::jthread([this, readouts](const std::stop_token& stop) { keep_mapped(readouts, stop); });
   }
 }

@@ -11,8 +11,9 @@ namespace pluck {
 
 /// Maps the rings of the builder's own host, on a thread of its own, since that takes seconds.
 ///
-/// It leaves out rings of small frames, whose cost is in finding them and is better spread over the readout
-/// nodes. Rings that cannot be mapped are simply fetched from, and those that are deleted are let go.
+/// The cost of small frames is in finding them, so they are left to the readout nodes if the host has more of
+/// those than builders. Rings that cannot be mapped are simply fetched from, and those that are deleted are
+/// let go.
 class RingMapper {
  public:
   RingMapper(const Config& config, const Node& self);

@@ -3,8 +3,6 @@
 namespace pluck {
 namespace {
 
-/// Roughly how long after its due time a link process has woken and written.
-constexpr Duration link_latency = 200us;
 /// Beyond this many ranges of a piece, prefetched lines would be evicted before they are used.
 constexpr size_t max_prefetched_ranges = 16;
 
@@ -26,7 +24,7 @@ FetchServer::FetchServer(World& world, const Config& config, ServedLinks& links,
       end_of_samples_(start_of_frame(geometry_.sample_from(end_of_time) - frame_samples)),
       links_(links),
       passes_(passes),
-      pace_(pace),
+      pace_(geometry_, pace),
       writer_(geometry_) {}
 
 bool FetchServer::is_valid(SampleRange range) const {
@@ -142,16 +140,9 @@ std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, SampleRang
   if (reached == last_end) {
     return std::nullopt;
   }
-  // The link process last wrote at about the time of `reached`, and writes again once every `pace`.
-  const Duration pace = std::clamp<Duration>(Duration{pace_.load(std::memory_order_relaxed)}, 1ms, 1s);
-  const DetectorTime last_write = geometry_.time_of(reached - 1);
-  const int64_t writes = (geometry_.time_of(end - 1) - last_write + pace - 1ns) / pace;
-  const Duration until_due = last_write + writes * pace + link_latency - links_.clock(world_.clock());
-  if (until_due > Duration::zero()) {
-    return until_due;
-  }
-  saw_delay_ = true;
-  return std::clamp<Duration>(-until_due / 2, link_latency, max_fetch_wait / 10);
+  const LinkPace::Wait wait = pace_.wait_for(reached, end, links_.clock(world_.clock()));
+  saw_delay_ |= wait.is_overdue;
+  return wait.length;
 }
 
 /// Sends the pieces that attempt() has marked as ready in `reply_`.

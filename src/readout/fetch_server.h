@@ -9,6 +9,7 @@
 #include "format/readout_messages.h"
 #include "net/world.h"
 #include "readout/passes.h"
+#include "ring/link_pace.h"
 
 namespace pluck {
 
@@ -76,7 +77,7 @@ class FetchServer {
   SampleIndex end_of_samples_;
   ServedLinks& links_;
   const Passes& passes_;
-  const SharedWord& pace_;
+  LinkPace pace_;
   absl::btree_multimap<Instant, Request> parked_;  ///< By when to try again.
   size_t parked_ranges_ = 0;
   Fetched reply_;  ///< Kept for its memory.

@@ -18,6 +18,40 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]),
       holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr) {}
 
+/// Nearly every frame is full, and one word says so.
+std::byte* Ring::copy_all(std::span<const SampleRange> ranges, std::byte* out) const {
+  const uint64_t offset = slot_offset(0);
+  for (SampleRange rest : ranges) {
+    while (!rest.empty()) {
+      const SampleRange part = first_frame_part(rest);
+      const FrameIndex frame = frame_of(part.begin);
+      const Slot slot = slot_at(frame, offset);
+      const uint64_t bytes = part.size() * sample_bytes_;
+      if (const int64_t full = Stamp{frame, frame_samples}.word();
+          slot.stamp->load(std::memory_order_acquire) == full) {
+        std::memcpy(out, slot.samples + offset_in_frame(part.begin), bytes);
+        std::atomic_thread_fence(std::memory_order_acquire);
+        if (slot.stamp->load(std::memory_order_relaxed) != full) {
+          return nullptr;
+        }
+      } else if (copy(part, out) != part.size()) {
+        return nullptr;
+      }
+      out += bytes;
+      rest.begin = part.end;
+    }
+  }
+  return out;
+}
+
+void Ring::prefetch(std::span<const SampleRange> ranges) const {
+  // Further lines would be evicted before they are used.
+  constexpr size_t most_ranges = 32;
+  for (const SampleRange range : ranges.first(std::min(ranges.size(), most_ranges))) {
+    prefetch(range.begin);
+  }
+}
+
 Stamp Ring::extend_copy(Stamp copied, std::byte* out) const {
   const Slot slot = slot_of(copied.frame);
   const Stamp stamp = slot.load_stamp();

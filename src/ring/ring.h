@@ -65,6 +65,10 @@ class Ring {
     return slot.load_stamp().still_has(stamp) ? count : 0;
   }
 
+  /// Copies the ranges one after another, and returns the end of the copy, or null if any sample is not
+  /// there.
+  std::byte* copy_all(std::span<const SampleRange> ranges, std::byte* out) const;
+
   /// Adds to the copy of a frame at `out`, which has the stamp `copied`, all that the ring has beyond that.
   /// Returns its new stamp. The room beyond that may be spoiled.
   Stamp extend_copy(Stamp copied, std::byte* out) const;
@@ -93,6 +97,9 @@ class Ring {
     __builtin_prefetch(slot.samples + offset_in_frame(sample));
     asm volatile("");  // Or GCC finds that the function has no effect, and drops the calls.
   }
+
+  /// The same for the first few of these ranges.
+  void prefetch(std::span<const SampleRange> ranges) const;
 
   /// Lists where copy() is likely to find the ranges, unless frames are so small that it would not pay.
   void plan_reading(std::span<const SampleRange> ranges, ReadAhead& ahead) const;

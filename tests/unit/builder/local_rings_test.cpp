@@ -33,7 +33,10 @@ class LocalRingsTest : public testing::Test, private World {
       std::exchange(before_worker, nullptr)();
       std::exchange(offloaded_, nullptr)();
     }
-    fetcher.step();
+    for (Instant due = fetcher.step(); while_waiting && !finished && asked_.empty(); due = fetcher.step()) {
+      waited = due - Instant{};
+      while_waiting();
+    }
     for (bool first = true; !asked_.empty(); asked_.pop_front(), first = false) {
       node.ask<Fetched>(asked_.front());
       const Message reply = node.replies.at(0);
@@ -63,6 +66,9 @@ class LocalRingsTest : public testing::Test, private World {
   uint64_t bytes_sent = 0;
   std::function<void()> before_worker;  ///< If set, the first reading of the rings waits for it.
   bool is_connected = true;
+  DetectorTime clock_at_start;
+  std::function<void()> while_waiting;  ///< If set, time passes until the fetcher asks the node.
+  Duration waited{};
 
  private:
   void offload(Worker /*worker*/, const std::function<void()>& work) override {
@@ -72,8 +78,8 @@ class LocalRingsTest : public testing::Test, private World {
       work();
     }
   }
-  Instant now() const override { return {}; }
-  DetectorTime clock() const override { return {}; }
+  Instant now() const override { return Instant{waited}; }
+  DetectorTime clock() const override { return clock_at_start + waited; }
   uint64_t random() override { return 0; }
   void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return is_connected; }
@@ -116,6 +122,28 @@ TEST_F(LocalRingsTest, SamplesThatAreMomentsAwayComeWithoutAPayload) {
   const std::string pack = text_of(fetch(at(10, 200)));
   EXPECT_EQ(bytes_sent, 0);
   EXPECT_EQ(pack, pack_over_tcp(at(10, 200)));
+}
+
+TEST_F(LocalRingsTest, SamplesOfTheLinksNextWriteAreAwaitedWithoutAskingTheNode) {
+  node.run_until(199);
+  clock_at_start = node.config.detector.time_of(at(198, 200).begin);
+  while_waiting = [&] { node.run_until(200); };
+  const PackDraft::Finished finished = fetch(at(10, 200), [] { ADD_FAILURE(); });
+  EXPECT_GT(waited, 0ns);
+  EXPECT_EQ(finished.outcome.part.lag_time, waited);
+  while_waiting = nullptr;
+  EXPECT_EQ(text_of(finished), pack_over_tcp(at(10, 200)));
+}
+
+TEST_F(LocalRingsTest, TheNodeIsSoonAskedAboutALinkThatHasJustStopped) {
+  node.run_until(199);
+  clock_at_start = node.config.detector.time_of(at(198, 200).begin);
+  while_waiting = [] {};
+  bool was_asked = false;
+  fetch(at(10, 200), [&] { was_asked = true; });
+  EXPECT_TRUE(was_asked);
+  EXPECT_GT(waited, 0ns);
+  EXPECT_LE(waited, 10ms);
 }
 
 TEST_F(LocalRingsTest, AnotherHostGetsTheSamePackCompressedByTheNode) {
