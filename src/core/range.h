@@ -77,9 +77,22 @@ struct RangeSet {
   }
 
   void add(const RangeSet& other) {
+    // Each range that goes in between moves all later ones, so those are first set aside, to go in in turn.
+    constexpr size_t few = 32;
+    std::vector<Range<T>> later;
+    if (other.ranges.size() > few && &other != this) {
+      const auto first = first_ending_after(other.ranges.front().begin);
+      later.assign(first, ranges.cend());
+      ranges.erase(first, ranges.cend());
+    }
+    auto next = later.cbegin();
     for (const Range<T> range : other.ranges) {
+      for (; next != later.cend() && next->begin < range.begin; ++next) {
+        add(*next);
+      }
       add(range);
     }
+    std::for_each(next, later.cend(), [this](Range<T> range) { add(range); });
   }
 
   void remove(Range<T> range) {

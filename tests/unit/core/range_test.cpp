@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <array>
 #include <set>
 
 namespace pluck {
@@ -58,6 +59,35 @@ RC_GTEST_PROP(Range, BehavesLikeItsValues, ()) {
   RC_ASSERT(a.contains(b.begin) == values_of(a).contains(b.begin));
   RC_ASSERT(values_of(a & b) == common(values_of(a), values_of(b)));
   RC_ASSERT(a.overlaps(b) == !common(values_of(a), values_of(b)).empty());
+}
+
+RC_GTEST_PROP(RangeSet, AddsALargeSetLikeEachOfItsRanges, ()) {
+  std::array<RangeSet<int>, 2> sets;
+  for (RangeSet<int>& set : sets) {
+    const int first = *rc::gen::resize(100, rc::gen::inRange(0, 100));
+    for (int place = first; place < first + 80; ++place) {
+      const Range<int> range = any_range();
+      set.add({range.begin + 20 * place, range.end + 20 * place});
+    }
+  }
+  Model model = values_of(sets[0]);
+  model.merge(values_of(sets[1]));
+  sets[0].add(sets[1]);
+  RC_ASSERT(values_of(sets[0]) == model);
+  sets[0].add(sets[0]);
+  RC_ASSERT(values_of(sets[0]) == model);
+}
+
+/// One by one, they would move terabytes.
+TEST(RangeSet, AddsMillionsOfRangesBetweenItsOwn) {
+  constexpr int count = 2'000'000;
+  std::array<RangeSet<int>, 2> sets;
+  for (int place = 0; place < 2 * count; ++place) {
+    sets.at(place % 2).add({2 * place, 2 * place + 1});
+  }
+  sets[0].add(sets[1]);
+  EXPECT_EQ(sets[0].ranges.size(), 2 * count);
+  EXPECT_TRUE(std::ranges::is_sorted(sets[0].ranges));
 }
 
 RC_GTEST_PROP(RangeSet, AddsAndRemovesLikeASetOfValues, (const std::vector<bool>& additions)) {
