@@ -23,6 +23,7 @@ from typing import Any
 
 from own_cluster import (
     LOOPBACK_CONTROL,
+    START_LIMIT_S,
     OwnCluster,
     loopback_data,
     print_heading,
@@ -31,7 +32,6 @@ from own_cluster import (
     striped_hosts,
 )
 
-START_LIMIT_S = 300
 PATTERN = """[detector]
 modules = {modules}
 links_per_module = 10
@@ -81,18 +81,6 @@ def stop(cluster: OwnCluster, hosts: Sequence[str]) -> None:
     run_together([down_command(cluster, host) for host in hosts])
 
 
-def await_health(cluster: OwnCluster) -> Any:
-    """The first status with a leader and every node ready."""
-    deadline = time.monotonic() + START_LIMIT_S
-    while time.monotonic() < deadline:
-        printed = subprocess.run(cluster.command("status", "--json"), capture_output=True, check=False).stdout
-        status = json.loads(printed or "{}")
-        if status.get("leader") and not status["not_answering"] and not status["not_ready"]:
-            return status
-        time.sleep(0.5)
-    raise RuntimeError(f"the cluster is not ready after {START_LIMIT_S} s: {printed.decode()}")
-
-
 def play(cluster: OwnCluster, bench_options: Sequence[str], figures_file: Path | None) -> Any:
     """The figures of one trial, which may have failed its checks."""
     bench = cluster.command("bench", "--json", *bench_options)
@@ -139,7 +127,7 @@ def trial(program: Path, options: argparse.Namespace, bench_options: Sequence[st
         try:
             began = time.monotonic()
             start(cluster, cluster.hosts(), options)
-            status = await_health(cluster)
+            status = cluster.await_health()
             start_s = time.monotonic() - began
             figures = play(
                 OwnCluster(options.client or program, Path(folder)), bench_options, options.figures
@@ -190,7 +178,7 @@ def time_start(options: argparse.Namespace) -> None:
 
         def bring_up() -> None:
             run_together([up_command(copy, host, options) for host, copy in copies.items()])
-            await_health(cluster)
+            cluster.await_health()
 
         try:
             sockets, began = [count_sockets()], time.monotonic()
@@ -219,7 +207,7 @@ def init(options: argparse.Namespace) -> None:
 
 def load(options: argparse.Namespace, bench_options: Sequence[str]) -> bool:
     cluster = OwnCluster(options.pluck, options.folder)
-    await_health(cluster)
+    cluster.await_health()
     figures = play(cluster, bench_options, options.figures)
     print_heading(*load_heading())
     print_row(*load_cells(figures))

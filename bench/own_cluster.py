@@ -14,6 +14,7 @@ from typing import Any
 
 # With the 10 s of `wide`, the rings alone take 26 GB.
 BUFFER_S = 4
+START_LIMIT_S = 300
 LOOPBACK_CONTROL = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
 
@@ -78,6 +79,19 @@ class OwnCluster:
 
     def objects(self, *arguments: object) -> list[Any]:
         return [json.loads(line) for line in self.text(*arguments, "--json").splitlines()]
+
+    def await_health(self) -> Any:
+        """The first status with a leader and every node ready."""
+        deadline = time.monotonic() + START_LIMIT_S
+        while time.monotonic() < deadline:
+            printed = subprocess.run(
+                self.command("status", "--json"), capture_output=True, check=False
+            ).stdout
+            status = json.loads(printed or "{}")
+            if status.get("leader") and not status["not_answering"] and not status["not_ready"]:
+                return status
+            time.sleep(0.5)
+        raise RuntimeError(f"the cluster is not ready after {START_LIMIT_S} s: {printed.decode()}")
 
     def cpu_seconds(self, role: str) -> tuple[float, float]:
         """Of that role's nodes and their ended children: in the program, and in the kernel."""

@@ -84,7 +84,10 @@ std::vector<std::string> Figures::failed_checks() const {
   if (const uint64_t excused = outage ? outage->excused : 0; tally.incomplete > excused) {
     failed.push_back(fmt::format("{} records are incomplete", tally.incomplete - excused));
   }
-  if (const uint64_t saved = tally.total(&Second::saved); saved != logged.records) {
+  if (tally.doubled > 0) {
+    failed.push_back(fmt::format("{} decisions that were sent twice became two triggers", tally.doubled));
+  }
+  if (const uint64_t saved = tally.records(); saved != logged.records) {
     failed.push_back(
         fmt::format("the clients were told of {} records, and the log has {}", saved, logged.records));
   }

@@ -59,7 +59,9 @@ struct Figures {
   double per_second(uint64_t amount) const;
   double gb_per_second(uint64_t bytes) const { return per_second(bytes) / 1e9; }
   /// Complete records a second.
-  double saved_rate() const { return per_second(tally.total(&Second::saved) - tally.incomplete); }
+  double saved_rate() const {
+    return per_second(tally.records() - std::min(tally.records(), tally.incomplete));
+  }
   /// Both copies of each saved sample, before compression. A sample that was fetched again counts once.
   uint64_t sample_bytes() const { return 2 * std::min(logged.union_bytes, logged.fetched_bytes); }
   uint64_t unanswered() const;

@@ -38,7 +38,15 @@ Json traffic(const TrafficSpec& spec) {
           {"spill_duty", spec.spills.duty},
           {"full_detector_share", spec.full_detector_share},
           {"late_share", spec.share_of_late()},
-          {"max_late_s", seconds(spec.history())}};
+          {"max_late_s", seconds(spec.longest_delay())},
+          {"hits", spec.hits},
+          {"early_s", seconds(spec.early)},
+          {"early_share", spec.early > 0s ? spec.early_share : 0},
+          {"burst_s", seconds(spec.burst)},
+          {"tick_s", seconds(spec.tick)},
+          {"replay_share", spec.replays.share},
+          {"replay_after_s", {seconds(spec.replays.delays.begin), seconds(spec.replays.delays.end)}},
+          {"first_client_share", spec.first_client_share}};
 }
 
 template <class Values, class Convert>

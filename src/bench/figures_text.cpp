@@ -6,18 +6,39 @@
 namespace pluck {
 namespace {
 
+/// A line for the options that are not used by default.
+std::string shapes(const TrafficSpec& spec) {
+  const Replays& replays = spec.replays;
+  const double first_share = spec.first_client_share.value_or(0);
+  std::vector<std::string> used;
+  for (const auto& [is_used, text] : std::initializer_list<std::pair<bool, std::string>>{
+           {spec.hits > 0, fmt::format("{} hits", spec.hits)},
+           {spec.early > 0s,
+            fmt::format("{:g}% early by {:g} s", spec.early_share * 100, seconds(spec.early))},
+           {spec.burst > 0s, fmt::format("a burst each {:g} s", seconds(spec.burst))},
+           {spec.tick > 0s, fmt::format("a timestamp each {:g} s", seconds(spec.tick))},
+           {replays.share > 0, fmt::format("{:g}% replayed after {:g} to {:g} s", replays.share * 100,
+                                           seconds(replays.delays.begin), seconds(replays.delays.end))},
+           {first_share > 0, fmt::format("{:g}% from one client", first_share * 100)}}) {
+    if (is_used) {
+      used.push_back(text);
+    }
+  }
+  return used.empty() ? "" : fmt::format("           {}\n", fmt::join(used, ", "));
+}
+
 std::string setup(const Figures& figures) {
   const TrafficSpec& spec = figures.traffic;
   return fmt::format(
       "Cluster    {}: {} links; {} readout nodes, {} builders, {} storage nodes; run {}\n"
       "Traffic    {} at {:.0f} Hz for {:g} s; seed {}; clients {}\n"
       "           skew {:g}, median window {:g} us, full share {:g}, {:g}% late by up to {:g} s, "
-      "on for {:g}% of each {:g} s\n",
+      "on for {:g}% of each {:g} s\n{}",
       figures.profile, figures.detector.links(), figures.readouts, figures.builders, figures.storage,
       figures.run, name_of(spec.mix), spec.rate_hz, seconds(spec.length), spec.seed, figures.clients,
       spec.skew, seconds(spec.median_window()) * 1e6, spec.is_mixed() ? spec.full_detector_share : 0,
-      spec.share_of_late() * 100, seconds(spec.history()), spec.spills.duty * 100,
-      seconds(spec.spills.period));
+      spec.share_of_late() * 100, seconds(spec.longest_delay()), spec.spills.duty * 100,
+      seconds(spec.spills.period), shapes(spec));
 }
 
 std::string series(const Figures& figures) {

@@ -22,7 +22,7 @@ double overload_factor(const TrafficSpec& spec, Duration elapsed) {
     return std::lerp(overload_calm_factor, spec.peak_factor(),
                      seconds(elapsed - rise.begin) / seconds(rise.size()));
   }
-  return peak.contains(elapsed) ? spec.peak_factor() : overload_calm_factor;
+  return overload_calm_factor;
 }
 
 }  // namespace
@@ -35,7 +35,8 @@ bool TrafficSpec::is_mixed() const {
 
 Range<Duration> TrafficSpec::overload_peak() const {
   const Duration begin = length / 5;
-  return {begin, begin + (mix == Mix::flood ? std::min(length / 2, flood_length) : length / 2)};
+  const Duration usual = mix == Mix::flood ? std::min(length / 2, flood_length) : length / 2;
+  return peak_times.value_or(Range<Duration>{begin, begin + usual});
 }
 
 Duration TrafficSpec::median_window() const {
@@ -59,7 +60,7 @@ double TrafficSpec::share_of_late() const {
   return late_share.value_or(is_mixed() ? mixed_late_share : 0);
 }
 
-Duration TrafficSpec::history() const {
+Duration TrafficSpec::longest_delay() const {
   return share_of_late() > 0 ? max_late.value_or(usual_max_late) : 0s;
 }
 
@@ -67,7 +68,7 @@ double TrafficSpec::rate_at(Duration elapsed) const {
   if (seconds(elapsed % spills.period) >= spills.duty * seconds(spills.period)) {
     return 0;
   }
-  if (mix == Mix::flood && overload_peak().contains(elapsed)) {
+  if (has_peak() && overload_peak().contains(elapsed)) {
     return peak_rate();
   }
   return rate_hz / spills.duty * (mix == Mix::overload ? overload_factor(*this, elapsed) : 1);
@@ -87,7 +88,7 @@ TrafficSpec TrafficSpec::modest() const {
           .length = length,
           .skew = skew,
           .full_detector_share = full_detector_share,
-          .max_late = is_mixed() ? history() : 0s,
+          .max_late = is_mixed() ? longest_delay() : 0s,
           .min_charge = min_charge};
 }
 

@@ -44,6 +44,12 @@ struct Spills {
   double duty = 1;
 };
 
+/// Decisions that another client sends again.
+struct Replays {
+  double share = 0;
+  Range<Duration> delays;  ///< They are spread evenly.
+};
+
 inline constexpr Duration usual_max_late = 2s;
 
 struct TrafficSpec {
@@ -62,22 +68,31 @@ struct TrafficSpec {
   int64_t min_charge = 0;            ///< No hit has less.
   /// The modules of each of the cluster's groups. Without any, each module counts as one.
   std::vector<std::vector<ModuleId>> groups;
+  std::optional<Range<Duration>> peak_times;  ///< Gives any mix a peak, or moves the one that it has.
+  uint32_t hits = 0;       ///< Unless it is 0, `mixed` selects by activity alone, with so many hits.
+  Duration early{};        ///< Decisions leave this long before their time.
+  double early_share = 1;  ///< So many do, of those that are not replayed.
+  Duration burst{};        ///< Unless it is 0, decisions are held back until the next multiple of it.
+  Duration tick{};         ///< Unless it is 0, their timestamps are rounded down to a multiple of it.
+  Replays replays;
+  std::optional<double> first_client_share;  ///< The other clients share the rest evenly.
 
   /// Whether it is `mixed` or built on that, and so has late and full-detector triggers.
   bool is_mixed() const;
   /// Whether it offers more than a cluster can take for a while.
-  bool has_peak() const { return mix == Mix::overload || mix == Mix::flood; }
+  bool has_peak() const { return mix == Mix::overload || mix == Mix::flood || peak_times; }
   Duration median_window() const;
   double share_of_late() const;
-  /// How long before the origin a late decision's window can end.
-  Duration history() const;
+  Duration longest_delay() const;
+  /// How long before the origin a window can end.
+  Duration history() const { return longest_delay() + tick; }
   /// The rate of the Poisson arrivals, this long after the origin.
   double rate_at(Duration elapsed) const;
   double peak_factor() const;
   double peak_rate() const;
   /// The traffic of the modest client.
   TrafficSpec modest() const;
-  /// When the peak is: half of the length, so 15 s of 30, and for `flood` at most 5 s.
+  /// When the peak is. By default that is half of the length, so 15 s of 30, and for `flood` at most 5 s.
   Range<Duration> overload_peak() const;
 };
 

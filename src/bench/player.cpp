@@ -2,21 +2,26 @@
 
 #include <future>
 
+#include "bench/schedule.h"
 #include "client/client.h"
 #include "client/session.h"
 #include "core/cores.h"
+#include "log/decision_id.h"
 #include "net/socket_world.h"
 
 namespace pluck {
 namespace {
 
 constexpr double rate_per_client_hz = 200'000;
+/// So many hits cost a client as much as the rest of a decision.
+constexpr double hits_per_decision = 50;
 /// Decisions that fall due within this time share a message. The delay is part of their waits.
 constexpr Duration send_tick = 250us;
 /// A client that is behind still reads its answers, so that their times are true.
 constexpr size_t max_sends_per_step = 2048;
 
-/// One client. A decision's tag holds its kind and its scheduled time, so nothing else has to be remembered.
+/// One client. A decision's tag holds its kind, its scheduled time and whether it is sent twice, so nothing
+/// else has to be remembered.
 class Player final : public Machine {
  public:
   Player(std::unique_ptr<SocketWorld> world, const Config& config, const TrafficSpec& spec,
@@ -32,7 +37,7 @@ class Player final : public Machine {
   Tally run() {
     world_->run(*this);
     for (; next_; next_ = traffic_.next()) {
-      tally_.count_offered(next_->send);
+      tally_.count_offered(next_->arrival.send);
     }
     return std::move(tally_);
   }
@@ -68,33 +73,36 @@ class Player final : public Machine {
  private:
   static constexpr uint64_t kinds = trigger_kind_names.size();
 
-  uint64_t tag_of(const Arrival& arrival) const {
+  uint64_t tag_of(const Sending& sending) const {
+    const Arrival& arrival = sending.arrival;
     const auto offset = static_cast<uint64_t>((arrival.send - tally_.origin).count());
-    return offset * kinds + static_cast<uint64_t>(is_modest_ ? TriggerKind::modest : arrival.kind);
+    const auto kind = static_cast<uint64_t>(is_modest_ ? TriggerKind::modest : arrival.kind);
+    return (offset * 2 + (sending.is_sent_twice ? 1 : 0)) * kinds + kind;
   }
   static TriggerKind kind_in(uint64_t tag) { return static_cast<TriggerKind>(tag % kinds); }
-  DetectorTime send_in(uint64_t tag) const { return tally_.origin + Duration{tag / kinds}; }
+  static bool is_sent_twice(uint64_t tag) { return tag / kinds % 2 == 1; }
+  DetectorTime send_in(uint64_t tag) const { return tally_.origin + Duration{tag / kinds / 2}; }
 
   void send_due(DetectorTime clock) {
     if (held_at_) {
       tally_.held_back += clock - *held_at_;
     }
-    const auto is_due = [&] { return next_ && next_->send <= clock; };
+    const auto is_due = [&] { return next_ && next_->leaves <= clock; };
     for (size_t sent = 0; is_due() && session_.has_room() && sent < max_sends_per_step; ++sent) {
       send(std::move(*next_), clock);
       next_ = traffic_.next();
     }
     const bool is_held_back = is_due() && (held_at_ || !session_.has_room());
     held_at_ = is_held_back ? std::optional(clock) : std::nullopt;
-    send_at_ = next_ && !is_due() ? std::max(next_->send, clock + send_tick) : clock;
+    send_at_ = next_ && !is_due() ? std::max(next_->leaves, clock + send_tick) : clock;
   }
 
-  void send(Arrival&& arrival, DetectorTime clock) {
-    tally_.count_offered(arrival.send);
+  void send(Sending&& sending, DetectorTime clock) {
+    tally_.count_offered(sending.arrival.send);
     if (!held_at_) {
-      tally_.send_lag.add(clock - std::clamp(paused_until_, arrival.send, clock));
+      tally_.send_lag.add(clock - std::clamp(paused_until_, sending.leaves, clock));
     }
-    session_.submit(tag_of(arrival), std::move(arrival.decision));
+    session_.submit(tag_of(sending), std::move(sending.arrival.decision));
   }
 
   void count(const DecisionEvent& event) {
@@ -102,6 +110,9 @@ class Player final : public Machine {
     if (event.kind == DecisionEvent::Kind::saved) {
       const Duration wait = tally_.count_saved(kind_in(event.tag), send_in(event.tag),
                                                event.decision.window(), received_at_, event.complete);
+      if (is_sent_twice(event.tag)) {
+        tally_.sent_twice.emplace_back(DecisionId::of(event.decision).hash.first, event.trigger);
+      }
       if (keeps_each_wait_) {
         tally_.each_wait.push_back({event.trigger, wait, kind_in(event.tag),
                                     static_cast<uint32_t>((send_in(event.tag) - tally_.origin) / 1s)});
@@ -116,8 +127,8 @@ class Player final : public Machine {
 
   std::unique_ptr<SocketWorld> world_;
   Session session_;
-  Traffic traffic_;
-  std::optional<Arrival> next_;
+  Schedule traffic_;
+  std::optional<Sending> next_;
   Tally tally_;
   bool is_modest_;
   bool keeps_each_wait_;
@@ -133,7 +144,9 @@ class Player final : public Machine {
 
 uint32_t clients_for(const TrafficSpec& spec) {
   const double most = std::max(1U, available_cores() / 2);
-  return static_cast<uint32_t>(std::min(std::ceil(spec.peak_rate() / rate_per_client_hz), most));
+  const double work_hz = spec.peak_rate() * (1 + spec.replays.share) * (1 + spec.hits / hits_per_decision);
+  const double least = spec.replays.share > 0 || spec.first_client_share ? 2 : 1;
+  return static_cast<uint32_t>(std::max(least, std::min(std::ceil(work_hz / rate_per_client_hz), most)));
 }
 
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
@@ -162,6 +175,7 @@ Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime o
   }
   on_second();
   std::ranges::sort(total.each_wait, {}, &TriggerWait::trigger);
+  total.match_replays();
   return total;
 }
 

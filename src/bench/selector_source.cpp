@@ -24,6 +24,7 @@ constexpr double median_hits = 8;
 constexpr double hits_sigma = 1.25;
 constexpr double most_hits = 400;
 constexpr int64_t charge_spread = 4000;
+constexpr int hit_field_bits = 21;
 
 /// Redraws of a module that is already taken, before the next in rank is used. Steep skews need the bound.
 constexpr int max_redraws = 32;
@@ -112,8 +113,10 @@ ListedModules SelectorSource::evenly(uint32_t count, Range<uint32_t> ranks) {
 
 /// A track: hits from one end of `modules` to the other, with enough neighbours to close the holes.
 ActiveModules SelectorSource::activity(Range<ModuleId> modules, TimeRange window) {
-  const auto hits = static_cast<uint32_t>(
-      std::clamp(std::round(dice_.log_normal(median_hits, hits_sigma)), 1.0, most_hits));
+  const auto hits = spec_.hits > 0
+                        ? spec_.hits
+                        : static_cast<uint32_t>(std::clamp(
+                              std::round(dice_.log_normal(median_hits, hits_sigma)), 1.0, most_hits));
   const uint32_t needed_reach = (modules.size() + hits - 1) / hits / 2;
   ActiveModules active;
   active.neighbours = std::min(std::max(needed_reach, dice_.between(0U, 1U)), (modules.size() - 1) / 2);
@@ -122,9 +125,15 @@ ActiveModules SelectorSource::activity(Range<ModuleId> modules, TimeRange window
   active.hits.reserve(hits);
   for (uint32_t i = 0; i < hits; ++i) {
     const LinkRange links = detector_.links_of(first + i * steps / std::max(hits - 1, 1U));
-    active.hits.push_back({.link = links.begin + dice_.between(0U, links.size() - 1),
-                           .t = window.begin + dice_.up_to(window.size() - 1ns),
-                           .charge = spec_.min_charge + dice_.between<int64_t>(0, charge_spread)});
+    // One draw serves all three fields, or hundreds of hits would take longer to make than to save.
+    const uint64_t bits = dice_.engine()();
+    const auto below = [bits](int64_t end, int field) {
+      return static_cast<int64_t>(
+          __int128_t{end} * ((bits >> (field * hit_field_bits)) % (1U << hit_field_bits)) >> hit_field_bits);
+    };
+    active.hits.push_back({.link = links.begin + static_cast<uint32_t>(below(links.size(), 0)),
+                           .t = window.begin + Duration{below(window.size().count(), 1)},
+                           .charge = spec_.min_charge + below(charge_spread, 2)});
   }
   return active;
 }
@@ -132,7 +141,7 @@ ActiveModules SelectorSource::activity(Range<ModuleId> modules, TimeRange window
 Selector SelectorSource::any(TimeRange window) {
   const auto popular_rank = [&] { return zipf_(dice_.engine()); };
   const uint32_t count = draw_count();
-  const double point = dice_.fraction();
+  const double point = spec_.hits > 0 ? listed_share : dice_.fraction();
   if (point < listed_share) {
     return distinct(count, {0, detector_.modules}, popular_rank);
   }

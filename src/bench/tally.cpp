@@ -54,6 +54,7 @@ void Tally::add(const Tally& other) {
     refused_by_kind[kind] += other.refused_by_kind[kind];
   }
   each_wait.insert(each_wait.end(), other.each_wait.begin(), other.each_wait.end());
+  sent_twice.insert(sent_twice.end(), other.sent_twice.begin(), other.sent_twice.end());
   if (refusals.empty()) {
     first_refusal = other.first_refusal;
   }
@@ -65,6 +66,16 @@ void Tally::add(const Tally& other) {
   peak_saved = std::max(peak_saved, other.peak_saved);
   send_lag.add(other.send_lag);
   held_back = std::max(held_back, other.held_back);
+}
+
+void Tally::match_replays() {
+  std::ranges::sort(sent_twice);
+  for (size_t i = 1; i < sent_twice.size(); ++i) {
+    if (sent_twice[i].first == sent_twice[i - 1].first) {
+      ++(sent_twice[i].second == sent_twice[i - 1].second ? saved_again : doubled);
+    }
+  }
+  sent_twice = {};
 }
 
 uint64_t Tally::total(uint64_t Second::* field) const {

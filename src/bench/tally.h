@@ -37,6 +37,10 @@ struct Tally {
   std::map<RefusalReason, uint64_t> refusals;
   std::string first_refusal;  ///< Its detail.
   uint64_t incomplete = 0;
+  /// For each `saved` of a decision that is sent twice: a hash of its key and time, and its trigger.
+  std::vector<std::pair<uint64_t, TriggerId>> sent_twice;
+  uint64_t saved_again = 0;  ///< Second answers for one record.
+  uint64_t doubled = 0;      ///< Decisions that became two triggers.
   DetectorTime last_saved;
   DetectorTime peak_end;
   DetectorTime peak_saved;  ///< When the last record that was asked for by `peak_end` was saved.
@@ -51,8 +55,11 @@ struct Tally {
   Duration count_saved(TriggerKind kind, DetectorTime send, TimeRange window, DetectorTime at, bool complete);
   void count_refused(TriggerKind kind, DetectorTime at, RefusalReason reason, std::string_view detail);
   void add(const Tally& other);
+  /// Turns `sent_twice` into the two counts, once all tallies are added up.
+  void match_replays();
 
   uint64_t total(uint64_t Second::* field) const;
+  uint64_t records() const { return total(&Second::saved) - saved_again; }
   /// For each second, how many decisions were due and without a final answer at its end.
   std::vector<uint64_t> backlog() const;
 

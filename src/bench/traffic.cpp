@@ -56,6 +56,15 @@ double drift_rate(const TrafficSpec& spec, const Geometry& detector) {
          (1 - drift_byte_share);
 }
 
+void move_back(Decision& decision, Duration by) {
+  decision.t -= by;
+  if (auto* active = std::get_if<ActiveModules>(&decision.selector)) {
+    for (Hit& hit : active->hits) {
+      hit.t -= by;
+    }
+  }
+}
+
 }  // namespace
 
 Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Slice slice)
@@ -91,7 +100,19 @@ std::optional<Arrival> Traffic::next() {
   while (found && spec_.mix == Mix::bystanders && found->kind != TriggerKind::bystander) {
     found = next_of_any_kind();
   }
+  if (found) {
+    round_times(*found);
+  }
   return found;
+}
+
+void Traffic::round_times(Arrival& arrival) const {
+  if (spec_.burst > 0s) {
+    arrival.send += spec_.burst - (arrival.send - origin_) % spec_.burst;
+  }
+  if (spec_.tick > 0s) {
+    move_back(arrival.decision, ((arrival.decision.t - origin_) % spec_.tick + spec_.tick) % spec_.tick);
+  }
 }
 
 std::optional<Arrival> Traffic::next_of_any_kind() {
@@ -112,7 +133,7 @@ std::optional<Arrival> Traffic::next_of_any_kind() {
   next_s_ = arrival_after(next_s_);
   Arrival next = of_mix(send);
   if (!spec_.is_mixed() && spec_.share_of_late() > 0) {
-    next.decision.t -= draw_delay();  // These have no hits that would have to move too.
+    move_back(next.decision, draw_delay());
   }
   return next;
 }
@@ -120,9 +141,13 @@ std::optional<Arrival> Traffic::next_of_any_kind() {
 /// Thinning: candidates come at the peak rate, and each is kept in proportion to the rate at its time.
 double Traffic::arrival_after(double previous_s) {
   const double peak = spec_.peak_rate();
+  const double own_peak = slice_.part ? peak * *slice_.part : peak / slice_.count;
+  if (own_peak <= 0) {
+    return seconds(spec_.length);
+  }
   double time_s = previous_s;
   do {
-    time_s += dice_.gap(peak / slice_.count);
+    time_s += dice_.gap(own_peak);
   } while (time_s < seconds(spec_.length) && !dice_.chance(spec_.rate_at(from_seconds(time_s)) / peak));
   return time_s;
 }
@@ -132,7 +157,7 @@ Duration Traffic::draw_length(Duration median) {
 }
 
 Duration Traffic::draw_delay() {
-  return dice_.chance(spec_.share_of_late()) ? dice_.up_to(spec_.history()) : 0s;
+  return dice_.chance(spec_.share_of_late()) ? dice_.up_to(spec_.longest_delay()) : 0s;
 }
 
 TimeRange Traffic::window_ending(DetectorTime end, Duration median) {

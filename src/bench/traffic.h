@@ -21,11 +21,12 @@ enum class TriggerKind : uint8_t {
   long_window,  ///< Milliseconds of a few modules.
   giant,        ///< Milliseconds of all modules.
   modest,       ///< Any of the modest client's.
-  beam          ///< All modules, at a steady beat.
+  beam,         ///< All modules, at a steady beat.
+  replay        ///< Any that another client has sent too.
 };
 /// In the order of TriggerKind.
-inline constexpr std::array<std::string_view, 7> trigger_kind_names{
-    "small", "full_detector", "bystander", "long_window", "giant", "modest", "beam"};
+inline constexpr std::array<std::string_view, 8> trigger_kind_names{
+    "small", "full_detector", "bystander", "long_window", "giant", "modest", "beam", "replay"};
 
 struct Arrival {
   DetectorTime send;
@@ -36,11 +37,13 @@ struct Arrival {
 struct Slice {
   uint32_t index = 0;
   uint32_t count = 1;
+  std::optional<double> part;  ///< Of the rate, if that is not shared evenly.
 };
 
 class Traffic {
  public:
-  /// Sends lie from `origin` to `origin + spec.length`. Windows may lie before it: see TrafficSpec::history.
+  /// Sends lie from `origin` to `origin + spec.length`, or to the burst after that. Windows may lie before
+  /// it: see TrafficSpec::history.
   Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Slice slice = {});
 
   /// In the order of sending, and nothing after the last. Every decision is valid and has a key of its own.
@@ -48,6 +51,7 @@ class Traffic {
 
  private:
   std::optional<Arrival> next_of_any_kind();
+  void round_times(Arrival& arrival) const;
   double arrival_after(double previous_s);
   Duration draw_length(Duration median);
   Duration draw_delay();

@@ -17,10 +17,10 @@ constexpr Duration stop_patience = 10s;
 
 /// The links may have only just started, so the traffic begins once the rings hold its oldest window. The
 /// clients connect meanwhile.
-DetectorTime choose_origin(const Config& config, const TrafficSpec& spec) {
+DetectorTime choose_origin(const Config& config, const TrafficSpec& spec, bool is_warm) {
   constexpr int longest_window_in_medians = 20;
-  return detector_now(config.links.clock_offset) + spec.history() +
-         longest_window_in_medians * spec.median_window() + 500ms;
+  const Duration filling = is_warm ? 0s : spec.history() + longest_window_in_medians * spec.median_window();
+  return detector_now(config.links.clock_offset) + std::max(filling, spec.early) + 500ms;
 }
 
 /// By default late decisions stay well inside a short buffer, and every hit counts.
@@ -69,12 +69,12 @@ Result<LoggedTotals> read_volume(Client& client, Figures& figures) {
                       .fetched_bytes = head->state.counts.bytes_fetched};
 }
 
-Result<> measure_load(const Config& config, Client& client, Figures& figures) {
+Result<> measure_load(const Config& config, Client& client, Figures& figures, bool is_warm) {
   // A first poll dials every node, which is better done well before the load.
   PLUCK_TRY(client.status());
-  const DetectorTime origin = choose_origin(config, figures.traffic);
+  const DetectorTime origin = choose_origin(config, figures.traffic, is_warm);
   std::future<Result<ClusterStatus>> first_poll = std::async(std::launch::async, [&] {
-    std::this_thread::sleep_until(origin - config.links.clock_offset - poll_lead);
+    std::this_thread::sleep_until(origin - config.links.clock_offset - figures.traffic.early - poll_lead);
     return client.poll(StatusDetail::threads);
   });
   UsageMeter meter(config);
@@ -134,7 +134,8 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
                   .clients = options.clients != 0 ? options.clients : clients_for(options.traffic),
                   .run = run};
   if (figures.traffic.history() >= config.buffer) {
-    return bad_input("--max-late must be less than the cluster's buffer of {:g} s", seconds(config.buffer));
+    return bad_input("--max-late must be less than the cluster's buffer of {:g} s{}", seconds(config.buffer),
+                     figures.traffic.tick > 0s ? ", with --tick added" : "");
   }
   if (figures.traffic.mix == Mix::spanning && figures.traffic.groups.size() < 2) {
     return bad_input("the mix spanning needs several groups of modules, and this cluster has one");
@@ -144,7 +145,7 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
       figures.outage = std::move(outage);
     }));
   }
-  PLUCK_TRY(measure_load(config, client, figures));
+  PLUCK_TRY(measure_load(config, client, figures, options.is_warm));
   const Result<LoggedTotals> logged = read_volume(client, figures);
   PLUCK_TRY(logged);
   figures.logged = *logged;

@@ -9,6 +9,7 @@ struct TrialOptions {
   TrafficSpec traffic;
   uint32_t clients = 0;  ///< Or 0 to fit the rate.
   bool verify = true;
+  bool is_warm = false;            ///< Whether the rings are known to be full.
   std::vector<std::string> apart;  ///< Readout nodes or hosts that are expected to fail.
 };
 

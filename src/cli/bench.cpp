@@ -93,12 +93,36 @@ Result<> search(const CommandLine& line, const BenchOptions& options) {
   });
 }
 
-Result<> bench(const CommandLine& line, const BenchOptions& options) {
-  if (options.trial.traffic.peak && !options.trial.traffic.has_peak()) {
-    return bad_input("--peak needs the mix overload or flood");
+Result<> check_options(const CommandLine& line, const BenchOptions& options) {
+  const TrafficSpec& spec = options.trial.traffic;
+  if (spec.peak && !spec.has_peak()) {
+    return bad_input("--peak needs --peak-at, or the mix overload or flood");
   }
+  if (spec.peak_times && (spec.peak_times->empty() || spec.peak_times->end > spec.length)) {
+    return bad_input("--peak-at needs two ascending times within the load's {:g} s", seconds(spec.length));
+  }
+  if (spec.replays.delays.end < spec.replays.delays.begin) {
+    return bad_input("--replay-after needs the shorter time first");
+  }
+  if (spec.replays.share > 0 && spec.replays.delays.begin >= spec.length) {
+    return bad_input("--replay-after must begin within the load's {:g} s", seconds(spec.length));
+  }
+  if (spec.hits > 0 && !spec.is_mixed()) {
+    return bad_input("--hits needs mixed or a mix that is built on it, and {} is not", name_of(spec.mix));
+  }
+  if (options.trial.is_warm && (!line.has_config_file() || !options.profile.empty())) {
+    return bad_input("--warm needs a running cluster, since a temporary one has only just started");
+  }
+  return {};
+}
+
+Result<> bench(const CommandLine& line, const BenchOptions& options) {
+  PLUCK_TRY(check_options(line, options));
   if (options.find_sustained) {
     const Mix mix = options.trial.traffic.mix;
+    if (options.trial.traffic.peak_times) {
+      return bad_input("--find-sustained needs a load without --peak-at");
+    }
     return options.trial.traffic.has_peak() || mix == Mix::bystanders
                ? bad_input("--find-sustained needs a mix that keeps to --rate, and {} does not", name_of(mix))
                : search(line, options);
@@ -116,6 +140,39 @@ CLI::Option* add_length(CLI::App& group, const std::string& name, Length& length
       name, [&length, unit](double count) { length = from_seconds(count * seconds(unit)); }, purpose);
 }
 
+template <class Times>
+CLI::Option* add_times(CLI::App& group, const std::string& name, Times& times, const std::string& purpose) {
+  const auto set = [&times](const std::vector<double>& both) {
+    times = Range<Duration>{from_seconds(both.front()), from_seconds(both.back())};
+  };
+  return group.add_option_function<std::vector<double>>(name, set, purpose)
+      ->expected(2)
+      ->check(within(0, 86'400));
+}
+
+void describe_senders(CLI::App& group, TrafficSpec& spec) {
+  CLI::Option* early =
+      add_length(group, "--early", spec.early, 1s, "Send decisions this many seconds before their time")
+          ->check(within(0, seconds(max_lead)));
+  group.add_option("--early-share", spec.early_share, "The part that is sent early (default 1)")
+      ->check(within(0, 1))
+      ->needs(early);
+  add_length(group, "--burst", spec.burst, 1s,
+             "Hold decisions back, and send them together each so many seconds")
+      ->check(within(0, 60));
+  add_length(group, "--tick", spec.tick, 1s, "Round timestamps down to multiples of so many seconds")
+      ->check(within(0, 60));
+  CLI::Option* replays =
+      group.add_option("--replay-share", spec.replays.share, "The part that another client sends again")
+          ->check(within(0, 1));
+  add_times(group, "--replay-after", spec.replays.delays, "From and to how many seconds later (default 0 0)")
+      ->needs(replays);
+  group
+      .add_option("--first-client", spec.first_client_share,
+                  "The part that one client sends (default: all alike)")
+      ->check(within(0, 1));
+}
+
 void describe_traffic(CLI::App& group, TrafficSpec& spec) {
   const auto set_mix = [&spec](const std::string& name) {
     spec.mix = static_cast<Mix>(std::ranges::find(mix_names, name) - mix_names.begin());
@@ -125,8 +182,9 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
   group.add_option("--rate", spec.rate_hz, "Triggers a second; for overload, the sustained rate")
       ->check(within(least_searched_rate_hz, most_searched_rate_hz))
       ->capture_default_str();
-  group.add_option("--peak", spec.peak, "For overload and flood: the peak over --rate (default 5 and 10)")
+  group.add_option("--peak", spec.peak, "The peak over --rate (default 5, and 10 for flood)")
       ->check(within(1, 100));
+  add_times(group, "--peak-at", spec.peak_times, "Gives any mix a peak, from and until these seconds");
   group
       .add_option("--modest", spec.modest_hz,
                   "Triggers a second of mixed from one more client, reported apart")
@@ -143,6 +201,9 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
   group.add_option("--full-share", spec.full_detector_share, "The part of mixed that reads all modules")
       ->check(within(0, 1))
       ->capture_default_str();
+  bind_integer<uint32_t>(group, "--hits", spec.hits,
+                         "Makes mixed select by activity alone, with so many hits")
+      ->check(within(1, max_hits));
   group
       .add_option("--late-share", spec.late_share,
                   "The part that is sent late (default 0.01 of mixed, else 0)")
@@ -188,8 +249,11 @@ void describe(CommandLine& line) {
       .add_option("--apart", options->trial.apart,
                   "Readout nodes or hosts that will fail: report the triggers that need them apart")
       ->delimiter(',');
+  command.add_flag("--warm", options->trial.is_warm,
+                   "The running cluster's rings are full, so begin at once");
   command.add_flag("--json", options->json, "Print one JSON object for each trial");
   describe_traffic(*command.add_option_group("Traffic"), options->trial.traffic);
+  describe_senders(*command.add_option_group("Senders"), options->trial.traffic);
   describe_cluster(*command.add_option_group("Temporary cluster"), *options);
 }
 
