@@ -18,9 +18,11 @@ struct LiveKeys {
   uint32_t readers = 0;
 };
 
-/// The first that matches counts. Leaders take the selection from the log.
+/// The first that matches counts. Leaders take the selection and the installed modules from the log.
 constexpr std::array live_keys{
     LiveKeys{"selection.", roles()},
+    LiveKeys{installed_key, roles()},
+    LiveKeys{spare_key, roles(Role::monitor)},
     LiveKeys{"admission.dump_s", roles(Role::monitor)},
     LiveKeys{"admission.", roles(Role::trigger)},
     LiveKeys{"archive.same_filesystem", roles(Role::archiver)},

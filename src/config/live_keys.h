@@ -13,6 +13,8 @@
 namespace pluck {
 
 inline constexpr std::string_view format_key = "cluster.format";
+inline constexpr std::string_view installed_key = "detector.installed";
+inline constexpr std::string_view spare_key = "cluster.spare";
 inline constexpr std::string_view quota_key = "cluster.storage_quota_bytes";
 
 /// Whether nodes that differ in it work together.

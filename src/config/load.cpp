@@ -12,6 +12,8 @@
 #include "config/parse.h"
 #include "config/placement.h"
 #include "config/section.h"
+#include "config/spares.h"
+#include "core/number_text.h"
 #include "core/tracks.h"
 #include "core/waveform.h"
 #include "format/decision.h"
@@ -34,6 +36,24 @@ Duration default_hold(const Config& config) {
   const double fitting = default_hold_bytes / bytes_per_second(config.detector);
   const double length = std::clamp(fitting, seconds(config.buffer / 2), seconds(3 * config.buffer + 10s));
   return std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(length));
+}
+
+ModuleSet read_uninstalled(Section& section, const Geometry& detector) {
+  if (!section.has("installed")) {
+    return {};
+  }
+  const Result<RangeSet<uint64_t>> numbers =
+      parse_number_list(section.text("installed"), detector.modules - 1);
+  if (!numbers) {
+    section.refuse("installed",
+                   fmt::format("must name modules as in \"0-14,30\": {}", numbers.error().message));
+    return {};
+  }
+  ModuleSet installed;
+  for (const auto [begin, end] : numbers->ranges) {
+    installed.add({ModuleId(begin), ModuleId(end)});
+  }
+  return detector.modules_but(installed);
 }
 
 void read_detector(Section& section, Config& config) {
@@ -74,6 +94,14 @@ std::optional<FormatVersion> read_format(Section& cluster) {
     return std::nullopt;
   }
   return cluster.integer("format", {oldest_spoken_version, newest_version});
+}
+
+void check_keys_of_format_6(Section& detector, Section& cluster, const Config& config) {
+  for (const auto& [section, key] : {std::pair(&detector, "installed"), {&cluster, "spare"}}) {
+    if (section->has(key) && config.format.value_or(newest_version) < 6) {
+      section->refuse(key, "needs format 6; raise cluster.format, or take this key out");
+    }
+  }
 }
 
 void read_cluster(Section& section, Config& config) {
@@ -230,6 +258,7 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
     // theirs.
     config.detector = {max_modules, max_links / max_modules, 1, 1us};
   }
+  config.uninstalled = read_uninstalled(detector, config.detector);
   read_cluster(cluster, config);
   config.dir = dir.value_or(config.dir);
   read_simulation(root.section("simulation"), config);
@@ -239,14 +268,17 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   read_archive(root, config);
   read_hits(root, config);
   const Placement placement(root, cluster, config);
+  const std::vector<std::string> spares = read_spares(cluster);
   document.refuse_unknown_keys();
   PLUCK_TRY(document.verdict());
 
   check_detector(detector, config);
+  check_keys_of_format_6(detector, cluster, config);
   PLUCK_TRY(document.verdict());
   config.source = {source.text, placement.places(source.places)};
   PLUCK_TRY(document.verdict());
   config.nodes = placement.nodes(config.source.places);
+  mark_spares(cluster, spares, config);
   add_finders(root, config);
   PLUCK_TRY(document.verdict());
 
@@ -270,6 +302,15 @@ std::optional<FormatVersion> format_in(std::string_view text) {
   Document document(text, {});
   const std::optional<FormatVersion> format = read_format(document.root().section("cluster"));
   return document.verdict() ? format : std::nullopt;
+}
+
+std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& detector) {
+  if (!check_nesting(text, {})) {
+    return std::nullopt;
+  }
+  Document document(text, {});
+  const ModuleSet modules = read_uninstalled(document.root().section("detector"), detector);
+  return document.verdict() ? std::optional(modules) : std::nullopt;
 }
 
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,

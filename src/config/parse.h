@@ -30,6 +30,8 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
 Result<Duration> clock_offset_in(std::string_view text);
 /// Its cluster.format, if it has one that this program knows.
 std::optional<FormatVersion> format_in(std::string_view text);
+/// What its detector.installed leaves out of so many modules. Nothing if that has a mistake.
+std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& detector);
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
                             const std::optional<std::filesystem::path>& dir = std::nullopt);
 

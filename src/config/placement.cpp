@@ -16,22 +16,6 @@ namespace {
 
 constexpr uint32_t last_port = 65535;
 
-/// Replaces a range such as {8..11} or {08..11} by each of its numbers, as a shell does.
-std::vector<std::string> expand(const std::string& pattern) {
-  static const std::regex range(R"(\{(\d{1,6})\.\.(\d{1,6})\})");
-  std::smatch match;
-  if (!std::regex_search(pattern, match, range) || std::stoul(match[1]) > std::stoul(match[2])) {
-    return {pattern};
-  }
-  const auto width = match.str(1).starts_with('0') ? match.length(1) : 1;
-  const uint64_t last = std::stoul(match[2]);
-  std::vector<std::string> texts;
-  for (uint64_t number = std::stoul(match[1]); number <= last && texts.size() <= max_hosts; ++number) {
-    texts.push_back(fmt::format("{}{:0{}}{}", match.prefix().str(), number, width, match.suffix().str()));
-  }
-  return texts;
-}
-
 bool is_host_name(std::string_view text) {
   const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_'; };
   return text.size() <= 200 && std::ranges::all_of(text, allowed);
@@ -47,7 +31,7 @@ bool is_malformed_address(const std::string& text) {
 std::vector<std::string> read_host_names(Section& host, std::string_view key) {
   std::vector<std::string> names;
   for (const std::string& pattern : host.texts(key)) {
-    std::ranges::move(expand(pattern), std::back_inserter(names));
+    std::ranges::move(expand_names(pattern), std::back_inserter(names));
     if (names.size() > max_hosts) {
       host.refuse(key, fmt::format("the limit is {} hosts", max_hosts));
       return {};
@@ -65,7 +49,7 @@ std::vector<std::string> read_host_names(Section& host, std::string_view key) {
 std::vector<std::string> read_racks(Section& host, size_t hosts) {
   std::vector<std::string> racks;
   for (const std::string& pattern : host.texts("rack")) {
-    std::ranges::move(expand(pattern), std::back_inserter(racks));
+    std::ranges::move(expand_names(pattern), std::back_inserter(racks));
     if (racks.back().empty() || !is_host_name(racks.back())) {
       host.refuse("rack",
                   fmt::format("\"{:.64}\" is not a name of letters, digits, dots, hyphens and underscores, "
@@ -98,6 +82,21 @@ std::vector<NodePlace> archivers_beside(std::span<const NodePlace> places) {
 }
 
 }  // namespace
+
+std::vector<std::string> expand_names(const std::string& pattern) {
+  static const std::regex range(R"(\{(\d{1,6})\.\.(\d{1,6})\})");
+  std::smatch match;
+  if (!std::regex_search(pattern, match, range) || std::stoul(match[1]) > std::stoul(match[2])) {
+    return {pattern};
+  }
+  const auto width = match.str(1).starts_with('0') ? match.length(1) : 1;
+  const uint64_t last = std::stoul(match[2]);
+  std::vector<std::string> texts;
+  for (uint64_t number = std::stoul(match[1]); number <= last && texts.size() <= max_hosts; ++number) {
+    texts.push_back(fmt::format("{}{:0{}}{}", match.prefix().str(), number, width, match.suffix().str()));
+  }
+  return texts;
+}
 
 Placement::Placement(Section& root, Section& cluster, const Config& config)
     : root_(root),

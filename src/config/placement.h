@@ -12,6 +12,9 @@
 
 namespace pluck {
 
+/// Replaces a range such as {8..11} or {08..11} by each of its numbers, as a shell does.
+std::vector<std::string> expand_names(const std::string& pattern);
+
 /// Read in two steps, so that the checks across keys see only values that are right by themselves.
 class Placement {
  public:

@@ -31,7 +31,8 @@ struct Node {
   /// web page).
   uint16_t port = 0;
   std::filesystem::path dir;
-  std::string rack;  ///< Hosts that may fail together have the same. Empty if its host has none.
+  std::string rack;       ///< Hosts that may fail together have the same. Empty if its host has none.
+  bool is_spare = false;  ///< It may be absent, and is left out while the log has no use for it.
 };
 
 /// How many ports a node has, counting up from Node::port.
@@ -70,6 +71,14 @@ struct SelectionSettings {
 struct TypeShare {
   std::string type;
   double share = 0;
+};
+
+/// Of this trigger type, one decision in `factor` is taken.
+struct TypePrescale {
+  std::string type;
+  uint32_t factor = 1;
+
+  friend bool operator==(const TypePrescale&, const TypePrescale&) = default;
 };
 
 /// A fault that simulated links inject.
@@ -174,6 +183,8 @@ struct HitSettings {
 
 struct Config {
   Geometry detector;
+  /// What `detector.installed` leaves out. A run has its own, in RunSettings.
+  ModuleSet uninstalled;
   /// At least this much of each link is always readable.
   Duration buffer{};
   /// How much of each link can be kept for unsaved triggers once the ring overwrites it. Also the longest
@@ -186,6 +197,7 @@ struct Config {
   /// A trigger is refused if the backlog ahead of it would take longer than this.
   Duration max_wait = 2s;
   std::vector<TypeShare> shares;
+  std::vector<TypePrescale> prescales;  ///< Ascending by type. Leaders take them from the log.
   /// An alarm stands while a dump of the whole detector that is this long would be refused.
   Duration expected_dump{};
 

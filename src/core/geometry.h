@@ -17,6 +17,8 @@ constexpr SampleRange whole_frames(SampleRange range) {
           SampleIndex{(range.end.value + frame_samples - 1) / frame_samples * frame_samples}};
 }
 
+using ModuleSet = RangeSet<ModuleId>;
+
 /// The shape of the detector and of its data. Each run logs its own.
 struct Geometry {
   uint32_t modules = 0;
@@ -34,6 +36,16 @@ struct Geometry {
   ModuleId module_of(LinkId link) const { return ModuleId{link.value / links_per_module}; }
   LinkRange links_of(ModuleId module) const {
     return {LinkId{module.value * links_per_module}, LinkId{(module.value + 1) * links_per_module}};
+  }
+  RangeSet<LinkId> links_of(const ModuleSet& some) const {
+    RangeSet<LinkId> links;
+    for (const Range<ModuleId> range : some.ranges) {
+      links.add({links_of(range.begin).begin, links_of(range.end).begin});
+    }
+    return links;
+  }
+  ModuleSet modules_but(const ModuleSet& left_out) const {
+    return ModuleSet{{{ModuleId{0}, ModuleId{modules}}}} - left_out;
   }
 
   DetectorTime time_of(SampleIndex sample) const { return DetectorTime{sample_period * sample.value}; }

@@ -11,23 +11,6 @@
 namespace pluck {
 namespace {
 
-constexpr size_t most_quoted_bytes = 48;
-
-/// Debian's Abseil has a string_view of its own.
-absl::string_view for_absl(std::string_view text) {
-  return {text.data(), text.size()};
-}
-
-/// Each byte that is not printable ASCII is shown by its number, since it is often the cause.
-std::string in_quotes(std::string_view text) {
-  std::string shown;
-  for (const char byte : text.substr(0, most_quoted_bytes)) {
-    shown += absl::ascii_isprint(byte) ? std::string(1, byte)
-                                       : fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
-  }
-  return fmt::format("\"{}{}\"", shown, text.size() > most_quoted_bytes ? "..." : "");
-}
-
 std::optional<absl::Time> parse_iso(std::string text) {
   absl::StrReplaceAll({{",", "."}, {"UTC", "Z"}}, &text);
   for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M %Ez",
@@ -37,15 +20,6 @@ std::optional<absl::Time> parse_iso(std::string text) {
     }
   }
   return std::nullopt;
-}
-
-RangeSet<uint64_t> set_of(std::vector<Range<uint64_t>> ranges) {
-  std::ranges::sort(ranges);
-  RangeSet<uint64_t> set;
-  for (const Range<uint64_t> range : ranges) {
-    set.add(range);
-  }
-  return set;
 }
 
 }  // namespace
@@ -76,33 +50,6 @@ Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset) {
       absl::ToUnixNanos(std::max(*time + absl::FromChrono(clock_offset), absl::UnixEpoch())));
 }
 
-Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most) {
-  PLUCK_CHECK(most < UINT64_MAX);
-  const size_t dash = text.find('-');
-  uint64_t first = 0;
-  uint64_t last = 0;
-  if (!absl::SimpleAtoi(for_absl(text.substr(0, dash)), &first) ||
-      !absl::SimpleAtoi(for_absl(dash == std::string_view::npos ? text : text.substr(dash + 1)), &last) ||
-      last < first) {
-    return bad_input("{} is not a number in plain digits, or an ascending range such as 1-500",
-                     in_quotes(text));
-  }
-  if (last > most) {
-    return bad_input("{} goes beyond {}", in_quotes(text), most);
-  }
-  return Range<uint64_t>{first, last + 1};
-}
-
-Result<RangeSet<uint64_t>> parse_number_list(std::string_view text, uint64_t most) {
-  std::vector<Range<uint64_t>> ranges;
-  for (const absl::string_view item : absl::StrSplit(for_absl(text), ',')) {
-    const Result<Range<uint64_t>> range = parse_number_range({item.data(), item.size()}, most);
-    PLUCK_TRY(range);
-    ranges.push_back(*range);
-  }
-  return set_of(std::move(ranges));
-}
-
 Result<RangeSet<uint64_t>> parse_trigger_lines(std::string_view text) {
   if (text.size() > max_trigger_file_bytes) {
     return bad_input("it is longer than the limit of {} MiB", max_trigger_file_bytes >> 20);
@@ -128,7 +75,7 @@ Result<RangeSet<uint64_t>> parse_trigger_lines(std::string_view text) {
     }
     ranges.push_back(*range);
   }
-  return set_of(std::move(ranges));
+  return union_of(std::move(ranges));
 }
 
 }  // namespace pluck

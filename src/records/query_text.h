@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "core/number_text.h"
 #include "core/range.h"
 #include "core/result.h"
 
@@ -13,11 +14,6 @@ namespace pluck {
 Result<DetectorTime> parse_time(std::string_view text, Duration clock_offset = {});
 /// For a text that parse_time() takes: whether it is no count of nanoseconds. See RecordQuery::dates.
 bool is_date(std::string_view text);
-
-/// A number, or an inclusive range such as "1-500".
-Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most = INT64_MAX);
-/// Such as "70-79,133".
-Result<RangeSet<uint64_t>> parse_number_list(std::string_view text, uint64_t most);
 
 inline constexpr size_t max_trigger_file_bytes = 128U << 20;
 /// A number or a range on each line, in any order. Blank lines are passed over, and so are those that begin
