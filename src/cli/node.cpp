@@ -62,6 +62,8 @@ Result<> run_role(const Config& config, const Node& node, const std::filesystem:
       return run_archiver(config, node, config_file);
     case Role::finder:
       return run_finder(config, node);
+    case Role::self_trigger:
+      break;
   }
   return {};
 }

@@ -15,8 +15,8 @@ uint32_t deal(LinkId link, const Geometry& detector, LinkLayout layout, uint64_t
 }
 
 std::string_view name_of(Role role) {
-  constexpr std::array names{"link",    "readout", "trigger",  "etcd",  "builder",
-                             "storage", "monitor", "archiver", "finder"};
+  constexpr std::array names{"link",    "readout", "trigger",  "etcd",   "builder",
+                             "storage", "monitor", "archiver", "finder", "self_trigger"};
   return names.at(static_cast<size_t>(role));
 }
 
@@ -26,7 +26,7 @@ std::span<const Node> Config::nodes_of(Role role) const {
 }
 
 std::span<const Node> Config::planned_nodes() const {
-  return std::span(nodes).first(nodes.size() - nodes_of(Role::finder).size());
+  return {nodes.begin(), std::ranges::upper_bound(nodes, last_of(Role{}), {}, &Node::role)};
 }
 
 std::optional<NodeId> Config::find_node(std::string_view name) const {

@@ -9,12 +9,24 @@
 
 #include "core/bytes.h"
 #include "core/geometry.h"
+#include "core/self_trigger_settings.h"
 #include "core/units.h"
 
 namespace pluck {
 
-enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor, archiver, finder };
-/// Finders have no NodePlace, so their role is never stored or sent.
+enum class Role : uint8_t {
+  link,
+  readout,
+  trigger,
+  etcd,
+  builder,
+  storage,
+  monitor,
+  archiver,
+  finder,
+  self_trigger
+};
+/// Finders and self-triggers have no NodePlace, so their roles are never stored or sent.
 constexpr Role last_of(Role /*type*/) {
   return Role::archiver;
 }
@@ -216,6 +228,7 @@ struct Config {
   LinkSettings links;
   ArchiveSettings archive;
   HitSettings hits;
+  SelfTriggerSettings self_trigger;
   /// Grouped by role, in the order of Role, and by index within a role.
   std::vector<Node> nodes;
   ConfigSource source;
@@ -230,7 +243,8 @@ struct Config {
 
   const Node& node(NodeId id) const { return nodes.at(id.value); }
   std::span<const Node> nodes_of(Role role) const;
-  /// Those that all hosts must agree on: all but the finders, which come and go with a setting.
+  /// Those that all hosts must agree on: all but the finders and self-triggers, which come and go with a
+  /// setting.
   std::span<const Node> planned_nodes() const;
   std::optional<NodeId> find_node(std::string_view name) const;
 
