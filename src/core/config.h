@@ -189,6 +189,7 @@ struct HitSettings {
   uint32_t threshold = 0;
   uint32_t max_rate_hz = 0;         ///< A channel with more hits screams, and is masked.
   std::vector<LinkChannel> masked;  ///< Whatever they do. Ascending.
+  double times_noise = 0;  ///< If so many times a channel's noise is more than `threshold`, that is its own.
 
   bool is_on() const { return threshold != 0; }
 };
