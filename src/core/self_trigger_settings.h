@@ -10,6 +10,7 @@ namespace pluck {
 struct SelfTriggerSettings {
   uint32_t min_hits = 0;     ///< In one cluster. 0 if no self-triggers run.
   uint32_t min_charge = 0;   ///< A hit with less, to either side, does not count.
+  uint32_t min_samples = 0;  ///< Nor does a shorter one.
   uint32_t max_rate_hz = 0;  ///< A channel with more hits that count is muted.
   Duration gap{};            ///< Hits of neighbouring modules that are this close are of one cluster.
   Duration before{};

@@ -17,6 +17,9 @@ inline constexpr std::string_view burst_type = "burst";
 
 /// Terms begin and end at multiples of this, and long clusters are cut there.
 inline constexpr Duration search_period = 20ms;
+constexpr DetectorTime period_begin(DetectorTime time) {
+  return time - time.time_since_epoch() % search_period;
+}
 /// So many clusters within this time are a burst.
 inline constexpr Duration burst_span = 10s;
 /// What is decided about a time depends on no hit that is this much earlier.
@@ -43,6 +46,9 @@ struct SearchLog {
   std::vector<SearchTerms> terms;  ///< Ascending. No hit between them counts.
   std::optional<Burst> burst;      ///< The latest.
 };
+
+/// In one note.
+inline constexpr size_t max_search_gaps = 512;
 
 /// Clusters on these modules may have got no record.
 struct SearchGap {
