@@ -40,7 +40,7 @@ Range<T> range_from(const Json& json) {
 }
 
 Json settings_json(const RunSettings& settings) {
-  static_assert(boost::pfr::tuple_size_v<RunSettings> == 7, "a manifest restates every setting");
+  static_assert(boost::pfr::tuple_size_v<RunSettings> == 9, "a manifest restates every setting");
   const Geometry& detector = settings.detector;
   return {{"modules", detector.modules},
           {"links_per_module", detector.links_per_module},

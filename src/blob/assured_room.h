@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace pluck {
 
@@ -17,6 +18,16 @@ struct PackRoom {
   bool answers = false;  ///< Or is retired. Otherwise the rest is not known.
   uint64_t free = 0;
   uint64_t capacity = 0;
+  uint64_t held = 0;  ///< What would come free with all that it holds.
+  uint64_t held_of_dumps = 0;
+};
+
+/// The room for one dump. What the nodes hold of dumps counts as a part of it.
+struct DumpReserve {
+  std::vector<uint64_t> by_node;
+  uint64_t bytes = 0;  ///< In all, as assured_room() counts them.
+
+  friend bool operator==(const DumpReserve&, const DumpReserve&) = default;
 };
 
 /// How many bytes of packs are sure to get two copies in different failure domains, wherever the writers

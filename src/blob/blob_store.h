@@ -134,6 +134,10 @@ class BlobStore : public Machine, public BlobSource {
   virtual bool can_store(BlobKind kind) const = 0;
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.
   virtual uint64_t free_bytes() const = 0;
+  /// Has the writers of other packs leave this room to dumps. It is not allocated.
+  virtual void keep_for_dump(DumpReserve /*reserve*/) {}
+  /// What free_bytes() would be without the part of that room which no dump has taken.
+  virtual uint64_t free_bytes_beside_dump() const { return free_bytes(); }
   /// By node.
   virtual std::vector<PackRoom> rooms() const { return {}; }
   /// The room of the fullest control node that has any, for pages.

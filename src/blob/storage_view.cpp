@@ -37,6 +37,10 @@ constexpr Duration orders_lease = 500ms;
 constexpr Duration stamp_interval = 5s;
 constexpr Duration keeping_review_interval = 500ms;
 
+uint64_t less(uint64_t bytes, uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
 /// Whether the assured room can wait for the next round. A node lets eight times as much go before it tells.
 bool is_much_the_same(const StorageState& before, const StorageState& now) {
   const auto terms = [](const StorageState& state) {
@@ -139,7 +143,7 @@ bool StorageView::is_much_emptier(StorageId node) const {
 
 bool StorageView::is_well(StorageId node) const {
   return is_awaited(node) ||
-         (is_usable(node, BlobKind::pack) && room(node) >= max_blob_bytes && !is_much_fuller(node));
+         (is_usable(node, BlobKind::pack) && ordinary_room(node) >= max_blob_bytes && !is_much_fuller(node));
 }
 
 void StorageView::review_room() {
@@ -285,6 +289,11 @@ std::vector<PackRoom> StorageView::pack_rooms() const {
     rooms.push_back(
         {saving_domains_[node.value], is_retired(node) || is_usable(node, BlobKind::page), 0, capacity});
   }
+  for (const StorageId node : nodes_for_packs(unusable_silence, BlobKind::page)) {
+    const StorageState& state = links_[node.value].state;
+    rooms[node.value].held = less(state.room_if_emptied, state.room.own);
+    rooms[node.value].held_of_dumps = state.dump_bytes;
+  }
   const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
   std::map<FilesystemName, uint64_t> users;
   std::ranges::for_each(nodes, [&](StorageId node) { ++users[filesystem_of(node)]; });
@@ -302,10 +311,11 @@ const StorageView::Assured& StorageView::assured() const {
     const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
     std::vector<NodeRoom> rooms = rooms_of(nodes);
     const uint64_t free = assured_room(rooms);
+    const uint64_t beside_dump = for_dump_.bytes == 0 ? free : room_beside_dump(nodes, rooms);
     for (size_t place = 0; place < nodes.size(); ++place) {
       rooms[place].bytes = std::min(rooms[place].bytes, links_[nodes[place].value].state.allocated_for);
     }
-    assured_ = {free, assured_room(rooms)};
+    assured_ = {free, assured_room(rooms), beside_dump};
   }
   return *assured_;
 }
@@ -326,6 +336,44 @@ void StorageView::keep_room(uint64_t bytes, uint64_t promised) {
       ask(node);
     }
   }
+}
+
+void StorageView::keep_for_dump(DumpReserve reserve) {
+  reserve.by_node.resize(nodes_.size());
+  if (reserve != for_dump_) {
+    for_dump_ = std::move(reserve);
+    assured_.reset();
+  }
+}
+
+uint64_t StorageView::left_for_dump(StorageId node) const {
+  return less(for_dump_.by_node[node.value], links_[node.value].state.dump_bytes);
+}
+
+/// Pages, repair and writers in trouble may take what a node keeps, so the others must make up for that.
+uint64_t StorageView::room_beside_dump(std::span<const StorageId> nodes, std::vector<NodeRoom> rooms) const {
+  uint64_t copies = 0;
+  for (const Link& link : links_) {
+    copies += link.state.dump_bytes;
+  }
+  const uint64_t in_all = less(assured_room(rooms), less(for_dump_.bytes, copies / 2));
+  for (size_t place = 0; place < nodes.size(); ++place) {
+    rooms[place].bytes = less(rooms[place].bytes, left_for_dump(nodes[place]));
+  }
+  return std::min(in_all, assured_room(rooms));
+}
+
+/// Unless a quota is what limits them, the nodes of one filesystem each report all of its room.
+RoomToKeep StorageView::to_keep_on(StorageId node) const {
+  RoomToKeep keep = to_keep_[node.value];
+  keep.for_dump = left_for_dump(node);
+  if (for_dump_.bytes > 0 && links_[node.value].state.capacity != config_.storage_quota_bytes) {
+    for (const StorageId other : all_) {
+      keep.for_dump +=
+          other != node && filesystem_of(other) == filesystem_of(node) ? left_for_dump(other) : 0;
+    }
+  }
+  return keep;
 }
 
 void StorageView::review_keeping() {
@@ -489,7 +537,7 @@ void StorageView::ask(StorageId node) {
                      (world_.now() < asks_for_more_until_ &&
                       to_keep_[node.value].wanted > links_[node.value].state.allocated_for);
   world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
-                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt,
+                                     leads ? std::optional(to_keep_on(node)) : std::nullopt,
                                      {},
                                      addresses_});
   Link& link = links_[node.value];

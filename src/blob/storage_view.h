@@ -69,6 +69,10 @@ class StorageView {
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
+  /// What it has beyond the room that is kept for a dump.
+  uint64_t ordinary_room(StorageId node) const {
+    return room(node) - std::min(room(node), links_[node.value].state.for_dump);
+  }
   /// Whether it has far less room than the others, and most of its disk is used.
   bool is_much_fuller(StorageId node) const;
   bool is_much_emptier(StorageId node) const;
@@ -101,6 +105,7 @@ class StorageView {
   bool can_store(BlobKind kind) const;
   /// Control nodes count only while packs have no two other hosts to go to, full or not.
   uint64_t free_bytes() const { return assured().free; }
+  uint64_t free_bytes_beside_dump() const { return assured().beside_dump; }
   uint64_t allocated_bytes() const { return assured().allocated; }
   uint64_t free_bytes_heard_within(Duration patience) const {
     return assured_room(rooms_of(nodes_for_packs(patience)));
@@ -109,6 +114,8 @@ class StorageView {
   std::vector<PackRoom> pack_rooms() const;
   /// As BlobStore::keep_room. Call it many times a second.
   void keep_room(uint64_t bytes, uint64_t promised);
+  /// As in BlobStore.
+  void keep_for_dump(DumpReserve reserve);
 
   /// Sends heartbeats to the nodes in use from now on, as a writer needs.
   void watch_closely() const { closely_ = true; }
@@ -159,6 +166,7 @@ class StorageView {
   struct Assured {
     uint64_t free = 0;
     uint64_t allocated = 0;
+    uint64_t beside_dump = 0;
   };
 
   /// A host, and StorageRoom::filesystem.
@@ -175,6 +183,9 @@ class StorageView {
   FilesystemName filesystem_of(StorageId node) const;
   std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
   const Assured& assured() const;
+  uint64_t left_for_dump(StorageId node) const;
+  uint64_t room_beside_dump(std::span<const StorageId> nodes, std::vector<NodeRoom> rooms) const;
+  RoomToKeep to_keep_on(StorageId node) const;
   void review_keeping();
   void review_domains();
   void review_room();
@@ -211,6 +222,7 @@ class StorageView {
   uint64_t bytes_to_keep_ = 0;
   uint64_t promised_bytes_ = 0;
   std::vector<RoomToKeep> to_keep_;  ///< By node.
+  DumpReserve for_dump_{std::vector<uint64_t>(nodes_.size())};
   Instant next_keeping_review_{};
   KnownHistory history_;
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.

@@ -66,6 +66,11 @@ struct Job {
 
   Since<4> version_4;
   uint32_t volume = 1;  ///< For BlobLabel.
+
+  Since<6> version_6;
+  /// Builders whose hosts are slow too, but make their own parts. They stand in for nobody, and are spared
+  /// copies.
+  RangeSet<uint32_t> spared;
 };
 
 /// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its

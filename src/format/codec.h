@@ -108,6 +108,8 @@ class Encoder {
     } else if constexpr (codec::is_a<T, std::variant>) {
       put_varint(value.index());
       std::visit([this](const auto& held) { put(held); }, value);
+    } else if constexpr (std::same_as<T, std::vector<SampleRange>>) {
+      put_ranges(value);
     } else if constexpr (codec::List<T>) {
       put_varint(value.size());
       for (const auto& element : value) {
@@ -144,6 +146,9 @@ class Encoder {
   void put_fields(const T& value) {
     codec::for_each_field(value, version_, [this](const auto& field) { put(field); });
   }
+
+  /// The same bytes as for any list. These are most of what data hosts send and store beside samples.
+  void put_ranges(std::span<const SampleRange> ranges);
 
   void put_varint(uint64_t value) {
     std::byte* const start = room_for(max_varint_bytes);
@@ -210,6 +215,8 @@ class Decoder {
       }
     } else if constexpr (codec::is_a<T, std::variant>) {
       get_alternative(value, get_at_most(std::variant_size_v<T> - 1));
+    } else if constexpr (std::same_as<T, std::vector<SampleRange>>) {
+      get_ranges(value);
     } else if constexpr (codec::List<T>) {
       get_list(value);
     } else if constexpr (codec::StandsAlone<T>) {
@@ -277,6 +284,8 @@ class Decoder {
       get(list.emplace_back());
     }
   }
+
+  void get_ranges(std::vector<SampleRange>& ranges);
 
   template <size_t candidate = 0, class Variant>
   void get_alternative(Variant& variant, uint64_t index) {

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/range.h"
 #include "core/units.h"
 #include "format/version.h"
@@ -58,10 +59,31 @@ struct Decision {
   TimeRange window() const { return {t - before, t + after}; }
 };
 
-/// In order of precedence.
-enum class RefusalReason : uint8_t { invalid, conflict, no_run, paused, too_large, too_late, busy };
+/// The type of a well-formed, encoded decision. It points into those bytes.
+std::string_view type_in(ByteView decision);
+
+/// In order of precedence, but for `prescaled`, which follows `paused`.
+enum class RefusalReason : uint8_t {
+  invalid,
+  conflict,
+  no_run,
+  paused,
+  too_large,
+  too_late,
+  busy,
+  prescaled
+};
 constexpr RefusalReason last_of(RefusalReason /*type*/) {
-  return RefusalReason::busy;
+  return RefusalReason::prescaled;
+}
+/// Those before `prescaled`, which is no loss and counts by itself.
+inline constexpr size_t refusal_reasons = static_cast<size_t>(RefusalReason::prescaled);
+/// The first version with prescales, with room that is kept for a dump, and with shares of the disks.
+inline constexpr FormatVersion first_version_with_menu = 6;
+/// What a client of that version is told.
+constexpr RefusalReason as_told_in(FormatVersion version, RefusalReason reason) {
+  return reason == RefusalReason::prescaled && version < first_version_with_menu ? RefusalReason::busy
+                                                                                 : reason;
 }
 std::string_view name_of(RefusalReason reason);
 

@@ -37,6 +37,9 @@ struct DumpRoom {
   Duration now{};
   Duration ever{};    ///< If they were empty, and no dump were open.
   std::string limit;  ///< What keeps `now` from being longer, in plain words. Empty if it is max_dump_lead.
+
+  Since<6> version_6;
+  uint64_t reserved_bytes = 0;  ///< Of one copy: what ordinary triggers leave free for a dump to come.
 };
 
 }  // namespace pluck

@@ -37,6 +37,11 @@ struct MachinePace {
   Duration halts{};
   Duration path_hold_ups{};
   Audition audition;
+
+  Since<6> version_6;
+  /// The part of its machine's cores that a hypervisor has lately given to others. Nothing until that is
+  /// known.
+  std::optional<double> stolen;
 };
 
 struct Fitness {

@@ -25,8 +25,8 @@ std::string_view name_of(RunPhase phase) {
 }
 
 std::string_view name_of(DeadCause cause) {
-  constexpr std::array names{"paused", "leaderless",    "storage", "backlog",
-                             "module", "large_backlog", "readout", "link"};
+  constexpr std::array names{"paused",        "leaderless", "storage", "backlog",   "module",
+                             "large_backlog", "readout",    "link",    "unsearched"};
   return names.at(static_cast<size_t>(cause));
 }
 

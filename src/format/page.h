@@ -27,6 +27,7 @@
 #include "format/dump.h"
 #include "format/lineage.h"
 #include "format/pack.h"
+#include "format/search_log.h"
 #include "format/version.h"
 #include "format/volume.h"
 
@@ -85,6 +86,9 @@ struct RunSettings {
 
   Since<2> version_2;
   std::optional<Checksum> waveform;  ///< Of the file that simulated links replayed.
+
+  Since<6> version_6;
+  RangeSet<ModuleId> uninstalled;  ///< No selector sees these modules, and their links are excluded.
 };
 
 enum class RunPhase : uint8_t { stopped, running, paused, stopping };
@@ -125,7 +129,9 @@ enum class DeadCause : uint8_t {
   module,
   large_backlog,  ///< Only large triggers were turned away.
   readout,        ///< Triggers were taken, but a readout node of the module was silent.
-  link            ///< Triggers were taken, but a link of the module delivered nothing.
+  link,           ///< Triggers were taken, but a link of the module delivered nothing.
+  unsearched      ///< The self-trigger did not search the module. It follows from SearchGaps, and is never
+                  ///< stored.
 };
 constexpr DeadCause last_of(DeadCause /*type*/) {
   return DeadCause::link;
@@ -195,11 +201,18 @@ struct DumpSaved {
   DetectorTime written_at;     ///< When all of it had a first copy.
 };
 
+/// All of them, from now until the run's next such event. Only pages of version 6 or later have one.
+struct PrescalesChanged {
+  std::vector<TypePrescale> prescales;  ///< Ascending by type.
+  uint64_t next_number = 0;             ///< That of the run's first trigger that is taken under them.
+};
+
 struct RunEvent {
   RunNumber run;
   DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
   std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
-               AccountingBegan, WrongClocksChanged, Configured, ArchivedRuns, DumpSaved>
+               AccountingBegan, WrongClocksChanged, Configured, ArchivedRuns, DumpSaved, PrescalesChanged,
+               SearchGaps>
       what;
 };
 
@@ -374,6 +387,25 @@ struct RunsOffset {
   Duration offset{};
 };
 
+/// Some pages that may have interim records of some of these triggers.
+struct InterimPages {
+  Range<PageNumber> pages;
+  Range<TriggerId> triggers;
+};
+
+/// Spares a starting trigger node the log between the triggers that wait. See trigger/commit/wait_lister.h.
+struct WaitList {
+  RangeSet<TriggerId> settled;        ///< Stretches in which no trigger awaits its record, dumps aside.
+  std::vector<InterimPages> interim;  ///< Ascending. They have every interim record of an unsaved trigger.
+};
+
+/// What the triggers of a type with a share have taken of the disks, until this volume is freed.
+struct ShareUse {
+  std::string type;
+  VolumeId volume;
+  uint64_t bytes = 0;
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -443,6 +475,10 @@ struct LogState {
 
   Since<6> version_6;
   std::vector<RunsOffset> clock_offsets;  ///< Ascending. The first also stands for all earlier runs.
+  std::optional<WaitList> wait_list;      ///< Nothing: any page from `unsaved_from` on may be needed.
+  RangeSet<ModuleId> uninstalled;    ///< Modules whose links are in `excluded` since they are not installed.
+  std::vector<ShareUse> share_uses;  ///< Oldest first. See trigger/sequencer/admission/disk_shares.h.
+  std::optional<SearchLog> search;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

@@ -92,6 +92,8 @@ struct RoomToKeep {
   uint64_t most = 0;  ///< Its share of a filesystem that other nodes use too. It limits only the growth.
   Since<3> version_3;
   uint64_t promised = 0;  ///< Repair leaves this much free, or `wanted` if that is more.
+  Since<6> version_6;
+  uint64_t for_dump = 0;  ///< The node only passes it on, in its StorageState.
 };
 
 /// A heartbeat. It is answered at once, or within 50 ms if it asks for more room to be allocated.
@@ -130,6 +132,9 @@ struct StorageState {
   Since<5> version_5;
   std::vector<StorageId> draining;  ///< As in StorageOrders.
   uint64_t room_if_emptied = 0;     ///< What `room.own` would be if all that the node holds were freed.
+  Since<6> version_6;
+  uint64_t dump_bytes = 0;  ///< What it holds of dumps.
+  uint64_t for_dump = 0;    ///< Writers of other packs leave this much of `room.own`, if they have a choice.
 };
 
 /// The payload is the blob.
@@ -294,6 +299,9 @@ struct Compare {
   Since<3> version_3;
   /// The nodes that the sender knows to be retired, if each of its blobs has a partner that counts.
   std::optional<std::vector<StorageId>> is_settled_without;
+  Since<6> version_6;
+  /// The nodes that have no blob which the sender must answer for. Nothing while it cannot tell.
+  std::optional<RangeSet<StorageId>> has_passed_on;
 };
 
 struct Compared {
@@ -306,6 +314,9 @@ struct Compared {
   Since<3> version_3;
   bool takes_last_copies =
       false;  ///< Of pages that have no other, although it may have no room for the rest.
+  Since<6> version_6;
+  /// What the asker, or its forerunner, last said of that. See storage/passed_on.h.
+  std::optional<RangeSet<StorageId>> had_passed_on;
 };
 
 }  // namespace pluck

@@ -205,7 +205,7 @@ struct Depart {
   std::vector<ModuleId> modules;
 };
 using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun, SetRetired, MarkCleanEnd,
-                            Reconfigure, Depart>;
+                            Reconfigure, Depart, NoteSearch>;
 
 struct Command {
   static constexpr MessageKind kind = 75;
@@ -281,6 +281,17 @@ struct RefusalTally {
   std::string detail;  ///< Of the latest.
 };
 
+/// What became of one type's decisions, since this leader took over. Retries of accepted ones do not count.
+struct TypeCounts {
+  /// Nothing: the types that came once the list was full, and decisions whose type the leader never saw.
+  std::optional<std::string> type;
+  uint64_t accepted = 0;
+  uint64_t refused = 0;  ///< Without the prescaled.
+  uint64_t prescaled = 0;
+  uint32_t prescale = 1;
+  std::optional<uint64_t> kept_bytes;  ///< With a share: the room that is still kept for it on the disks.
+};
+
 /// Unreachable readout nodes that may still hold promised samples, and what waits for them.
 struct AwaitedReadouts {
   std::vector<uint32_t> readouts;
@@ -325,6 +336,9 @@ struct TriggerStatus {
 
   Since<5> version_5;
   AwaitedReadouts awaited_readouts;
+
+  Since<6> version_6;
+  std::vector<TypeCounts> types;  ///< Ascending, and then the one without a type.
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

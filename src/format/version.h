@@ -14,7 +14,7 @@ using FormatVersion = uint32_t;
 inline constexpr FormatVersion newest_version = 6;
 /// That of the last release, which is the oldest format that a cluster can have. All versions are read.
 inline constexpr FormatVersion oldest_spoken_version = 5;
-/// The encoding of all that is stored, shared in memory or summed, apart from a page's header. Much of that
+/// The encoding of all that is stored, shared in memory or summed, apart from a page. Much of that
 /// names no version, so this never changes: what gains a field needs a number of its own.
 inline constexpr FormatVersion stored_version = 5;
 

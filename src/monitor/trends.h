@@ -36,7 +36,6 @@ inline constexpr std::string_view starting_metric = "cluster_starting";
 inline constexpr std::string_view since_start_metric = "since_cluster_start_seconds";
 inline constexpr std::string_view until_full_metric = "until_full_seconds";
 std::string refused_metric_for(RefusalReason reason);
-inline constexpr size_t refusal_reasons = static_cast<size_t>(last_of(RefusalReason{})) + 1;
 /// Since the node's start. Trigger, etcd and readout nodes report it too.
 inline constexpr std::string_view age_metric = "age_seconds";
 

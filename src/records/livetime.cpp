@@ -38,6 +38,26 @@ void RunHistory::note(DetectorTime at, const PhaseChanged& change) {
   }
 }
 
+/// Leaders repeat what holds, which begins no new spell.
+void RunHistory::note(DetectorTime at, const PrescalesChanged& change) {
+  for (const TypePrescale& prescale : change.prescales) {
+    prescales_.try_emplace(prescale.type, 1, PrescaleSpell{prescale.type, 1, {started_at_, started_at_}, 1});
+  }
+  for (auto& [type, spells] : prescales_) {
+    const auto found = std::ranges::find(change.prescales, type, &TypePrescale::type);
+    const uint32_t factor = found == change.prescales.end() ? 1 : found->factor;
+    if (factor == spells.back().factor) {
+      continue;
+    }
+    const DetectorTime from = std::max(at, spells.back().during.begin);
+    spells.back().during.end = from;
+    if (spells.back().during.empty() && spells.back().first_number == change.next_number) {
+      spells.pop_back();
+    }
+    spells.push_back({type, factor, {from, from}, change.next_number});
+  }
+}
+
 void RunHistory::note(DetectorTime at, const ExclusionsChanged& change) {
   for (LinkId link; link.value < detector_.links(); ++link) {
     if (change.excluded.contains(link) || excluded_.contains(link)) {
@@ -82,6 +102,11 @@ Livetime RunHistory::livetime(DetectorTime now, LivetimeDetail detail) const {
   Livetime result{
       .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !stopped_};
   result.unmeasured_outages = unmeasured_outages_;
+  for (const auto& [type, spells] : prescales_) {
+    result.prescales.insert(result.prescales.end(), spells.begin(), spells.end());
+    TimeRange& last = result.prescales.back().during;
+    last.end = std::max(last.begin, result.span.end);
+  }
   std::set<std::string> types{""};
   for (const auto& [type, during] : shared_) {
     types.insert(type);

@@ -41,6 +41,14 @@ struct TypeLivetime {
   std::optional<std::vector<DeadInterval>> intervals;  ///< By their beginnings, if they were asked for.
 };
 
+/// While it held, one in `factor` of the type's decisions was taken.
+struct PrescaleSpell {
+  std::string type;
+  uint32_t factor = 1;
+  TimeRange during;
+  uint64_t first_number = 0;  ///< It holds for the run's triggers from this one until the type's next spell.
+};
+
 struct Livetime {
   RunNumber run;
   TimeRange span;     ///< In which the run took triggers.
@@ -49,6 +57,8 @@ struct Livetime {
   std::map<LinkId, Duration> excluded_links;
   /// Outages that only the time of day has measured. They and the run's length are off by any step of it.
   std::vector<TimeRange> unmeasured_outages;
+  /// By type, then by time. They cover the run, for each type that was prescaled at some time in it.
+  std::vector<PrescaleSpell> prescales;
 };
 
 /// What a run's events say, apart from its start.
@@ -75,6 +85,8 @@ class RunHistory {
   void note(DetectorTime /*at*/, const ArchivedRuns& /*runs*/) {}
   void note(DetectorTime /*at*/, const DumpSaved& /*dump*/) {}
   void note(DetectorTime /*at*/, const WrongClocksChanged& /*change*/) {}
+  void note(DetectorTime /*at*/, const SearchGaps& /*gaps*/) {}
+  void note(DetectorTime at, const PrescalesChanged& change);
   void note(DetectorTime at, const PhaseChanged& change);
   void note(DetectorTime at, const ExclusionsChanged& change);
   void note(DetectorTime at, const DeadTime& dead);
@@ -102,6 +114,7 @@ class RunHistory {
   std::map<std::string, TimeSet> shared_;        ///< When each type had a share.
   std::map<Inhibit, DetectorTime> open_spells_;  ///< With their beginnings.
   std::vector<TimeRange> unmeasured_outages_;
+  std::map<std::string, std::vector<PrescaleSpell>> prescales_;  ///< Each ends only where the next begins.
 };
 
 }  // namespace pluck

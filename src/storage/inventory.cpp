@@ -63,7 +63,10 @@ Segment* Inventory::find_segment(SegmentId id) {
 }
 
 void Inventory::resize_segment(SegmentId id, uint64_t size) {
-  stored_bytes_ += size - std::exchange(segments_.at(id).size, size);
+  Segment& segment = segments_.at(id);
+  const uint64_t growth = size - std::exchange(segment.size, size);
+  stored_bytes_ += growth;
+  dump_bytes_ += is_dump_volume(segment.name.volume) ? growth : 0;
 }
 
 void Inventory::forget_segment(SegmentId id) {

@@ -109,6 +109,8 @@ class Inventory {
   void forget_segment(SegmentId id);
   uint64_t next_segment_number() const { return next_segment_number_; }
   uint64_t stored_bytes() const { return stored_bytes_; }
+  /// The part of them in dumps' volumes.
+  uint64_t dump_bytes() const { return dump_bytes_; }
 
   /// Takes the place of any other copy of the blob. A fresh one is new to the partner too.
   void add(SegmentId segment, const SegmentEntry& entry, bool fresh);
@@ -206,6 +208,7 @@ class Inventory {
   SegmentId next_segment_;
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;
+  uint64_t dump_bytes_ = 0;
   uint64_t losses_ = 0;
   uint64_t shed_segments_ = 0;
   uint64_t finds_ = 0;

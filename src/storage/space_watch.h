@@ -53,6 +53,7 @@ class SpaceWatch {
   bool keep(RoomToKeep room);
   /// As in StorageState. The node has allocated what it could of that.
   uint64_t allocated_for() const { return measured_for_; }
+  uint64_t for_dump() const { return to_keep_.value_or(RoomToKeep{}).for_dump; }
   bool is_allocating() const { return to_keep_ && allocated_for() < to_keep_->wanted; }
   Instant step();
 

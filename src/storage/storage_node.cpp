@@ -281,7 +281,10 @@ class StorageNode final : public Machine {
             space_.allocated_for(),
             {},
             orders_.current().draining,
-            space_.room_if_emptied()};
+            space_.room_if_emptied(),
+            {},
+            inventory_.dump_bytes(),
+            space_.for_dump()};
   }
 
   uint64_t mishaps() const { return inventory_.segments_with_losses() + read_health_.breakdowns(); }

@@ -162,7 +162,7 @@ TEST(Golden, EverySchemaKeepsItsBytes) {
 /// These are written as stored_version whatever the cluster's format, so a later field would be lost. The
 /// decisions of a Submit go into a page as they came.
 TEST(Golden, WhatIsStoredHasNoLaterField) {
-  const auto stored = describe_all<PageBody, Submit, FolderStamp, Bookmark, HostNote, LogbookEntry, PackIndex,
+  const auto stored = describe_all<Accepted, Submit, FolderStamp, Bookmark, HostNote, LogbookEntry, PackIndex,
                                    DumpManifest, StandingOrders, AskUpkeep, Upkeep>;
   EXPECT_EQ(stored(newest_version), stored(stored_version));
 }
@@ -171,8 +171,8 @@ TEST(Golden, WhatIsStoredHasNoLaterField) {
 /// that gains a field must be encoded anew there.
 TEST(Golden, WhatIsRelayedUnchangedIsTheSameInEverySpokenVersion) {
   const auto relayed =
-      describe_all<Hello, Welcome, Submit, Credit, Excess, Resubmit, OwnRefusals, BatchPace, Answers,
-                   CommandDone, AskHead, BusyState, AskConfiguration, AskHandover, HandoverState>;
+      describe_all<Hello, Welcome, Submit, Excess, Resubmit, OwnRefusals, BatchPace, Answers, CommandDone,
+                   AskHead, BusyState, AskConfiguration, AskHandover, HandoverState>;
   EXPECT_EQ(relayed(newest_version), relayed(oldest_spoken_version));
 }
 

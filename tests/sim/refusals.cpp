@@ -162,6 +162,8 @@ bool RefusalChecker::is_justified(const Attempt& attempt) const {
       return window.end <= loop_.clock() - config_.buffer + clock_error(attempt, &HostClock::lead);
     case RefusalReason::busy:
       return may_be_busy(attempt);
+    case RefusalReason::prescaled:
+      return false;
   }
   return false;
 }

@@ -46,8 +46,8 @@ class BodyWriter {
   BodyWriter(const PageDraft& draft, Encoder& encoder, PageContents& contents)
       : draft_(draft), encoder_(encoder), contents_(contents) {}
 
-  void write() {
-    codec::for_each_field(draft_.body(), stored_version, [this](const auto& field) { put(field); });
+  void write(FormatVersion version) {
+    codec::for_each_field(draft_.body(), version, [this](const auto& field) { put(field); });
   }
 
  private:
@@ -151,10 +151,10 @@ class BodyWriter {
 
 EncodedPage encode_page(const PageText& text) {
   EncodedPage page{.header = text.header};
-  Encoder body(stored_version);
+  Encoder body(page.header.format);
   body.reserve(text.most_bytes);
   PageContents contents;
-  BodyWriter(text.draft, body, contents).write();
+  BodyWriter(text.draft, body, contents).write(page.header.format);
   page.header.contents = summarise(page.header.number, text.draft.body(), std::move(contents));
   page.header.contents.events.add(text.header.contents.events);
   page.parts = {encode(page.header, page.header.format), body.bytes()};

@@ -451,6 +451,10 @@ Result<> RunControl::carry_out(const Reconfigure& command, bool /*repeated*/) {
   return {};
 }
 
+Result<> RunControl::carry_out(const NoteSearch& /*note*/, bool /*repeated*/) {
+  return failure("this leader keeps no log of the self-trigger's search");
+}
+
 Result<> RunControl::carry_out(const Depart& /*depart*/, bool /*repeated*/) {
   PLUCK_CHECK(!"the leader gives this command to Departures");
   return {};

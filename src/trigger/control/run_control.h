@@ -108,6 +108,7 @@ class RunControl {
   Result<> carry_out(SetRetired set, bool repeated);
   Result<> carry_out(MarkCleanEnd mark, bool repeated);
   Result<> carry_out(const Reconfigure& command, bool repeated);
+  static Result<> carry_out(const NoteSearch& note, bool repeated);
   static Result<> carry_out(const Depart& depart, bool repeated);
 
   void skip_lost_tail(const PageHeader& last);

@@ -66,7 +66,15 @@ bool Relay::pass_on(Peer from, const Message& message) {
   const auto encode_anew = [&](const auto& body) { world_.send(found->second, body); };
   if (message.kind == NotLeader::kind) {
     world_.close(from);
-  } else if (!dispatch<KnownConfiguration, Command, Head>(message, encode_anew)) {
+  } else if (const FormatVersion version = world_.version_of(found->second);
+             message.kind == Answers::kind && version < message.version) {
+    return dispatch<Answers>(message, [&](Answers answers) {
+      for (RefusedAnswer& refused : answers.refused) {
+        refused.reason = as_told_in(version, refused.reason);
+      }
+      encode_anew(answers);
+    });
+  } else if (!dispatch<KnownConfiguration, Command, Head, Credit>(message, encode_anew)) {
     world_.transmit(found->second, message.kind, message.body, {});
     if (from >= first_accepted_peer && world_.queued_bytes(found->second) > most_queued_bytes) {
       world_.pause_reading(from);

@@ -62,6 +62,7 @@ struct Batch {
 
   std::vector<uint64_t> tags;
   std::vector<Traits> traits;
+  std::vector<uint16_t> types;  ///< Places in `type_names`.
   // A malformed row has zeros in these four.
   std::vector<DecisionId> ids;
   std::vector<uint64_t> fingerprints;
@@ -74,6 +75,7 @@ struct Batch {
   std::vector<uint32_t> encoded_starts{0};
   Bytes encoded;
 
+  std::vector<std::string> type_names;                  ///< Each once. A malformed row has the empty one.
   absl::flat_hash_map<uint32_t, std::string> problems;  ///< Of the rows that are not valid.
   /// At least those of the valid rows. Nothing if one of them is a dump, or lasts for minutes.
   std::optional<Sums> sums = Sums{};

@@ -14,11 +14,13 @@ constexpr size_t most_bytes = 256U << 10;
 /// No sum of such windows overflows.
 constexpr int64_t most_summed_samples = 1 << 28;
 constexpr size_t usual_windows_per_row = 5;
+constexpr size_t usual_types = 8;
 
 /// Calls `visit` with each column that has one element for each row.
 void for_each_column(Batch& batch, auto visit) {
   visit(batch.tags);
   visit(batch.traits);
+  visit(batch.types);
   visit(batch.ids);
   visit(batch.fingerprints);
   visit(batch.windows);
@@ -109,6 +111,7 @@ bool BatchMaker::add_row(Decoder& decoder) {
   }
   batch_.tags.push_back(tag);
   batch_.traits.push_back(*row);
+  batch_.types.push_back(place_of_type(row->validity == Validity::malformed ? "" : type_in(row->encoded)));
   batch_.ids.push_back(row->id);
   batch_.fingerprints.push_back(row->fingerprint);
   batch_.windows.push_back(row->window);
@@ -119,6 +122,19 @@ bool BatchMaker::add_row(Decoder& decoder) {
   batch_.encoded_starts.push_back(encoded_.size());
   windows_ += row->modules.size() + row->sequential;
   return true;
+}
+
+uint16_t BatchMaker::place_of_type(std::string_view type) {
+  std::vector<std::string>& names = batch_.type_names;
+  const auto few = std::span(names).first(std::min(names.size(), usual_types));
+  size_t place = std::ranges::find(few, type) - few.begin();
+  if (place == usual_types) {
+    place = type_places_.try_emplace(std::string(type), names.size()).first->second;
+  }
+  if (place == names.size()) {
+    names.emplace_back(type);
+  }
+  return place;
 }
 
 void BatchMaker::cut_at(uint32_t rows) {
@@ -143,10 +159,12 @@ SharedBatch BatchMaker::finish() && {
 }
 
 size_t bytes_of(const Batch& batch, Batch::Part part) {
-  constexpr size_t per_row = 2 * sizeof(uint64_t) + sizeof(Batch::Traits) + sizeof(DecisionId) +
-                             sizeof(TimeRange) + sizeof(SampleRange) + 2 * sizeof(uint32_t);
+  constexpr size_t per_row = 2 * sizeof(uint64_t) + sizeof(Batch::Traits) + sizeof(uint16_t) +
+                             sizeof(DecisionId) + sizeof(TimeRange) + sizeof(SampleRange) +
+                             2 * sizeof(uint32_t);
   constexpr size_t per_problem = 160;
-  constexpr size_t per_batch = 2 * sizeof(Batch);
+  const size_t per_batch =
+      2 * sizeof(Batch) + batch.type_names.size() * (sizeof(std::string) + max_type_bytes);
   const size_t rows = part.end - part.begin;
   return rows *
              (per_row + (batch.problems.empty() ? 0 : per_problem * batch.problems.size() / batch.size())) +

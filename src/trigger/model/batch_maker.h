@@ -43,6 +43,7 @@ class BatchMaker {
 
  private:
   bool add_row(Decoder& decoder);
+  uint16_t place_of_type(std::string_view type);
   void cut_at(uint32_t rows);
 
   const Config& config_;
@@ -52,6 +53,7 @@ class BatchMaker {
   Batch batch_;
   ModuleSelection selection_;
   std::vector<std::byte> encoded_;
+  absl::flat_hash_map<std::string, uint16_t> type_places_;  ///< Of those beyond the first few.
 };
 
 /// The memory that these rows take in the batch.

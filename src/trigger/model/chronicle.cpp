@@ -59,6 +59,10 @@ std::string in_words(const Depart& /*depart*/) {
   return "down: a host announced its departure";
 }
 
+std::string in_words(const NoteSearch& /*note*/) {
+  return "self-trigger: its search was noted";
+}
+
 std::string text_of(const Command& command) {
   return std::visit([](const auto& action) { return in_words(action); }, command.action);
 }

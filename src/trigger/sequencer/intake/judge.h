@@ -123,8 +123,7 @@ class Judge {
   Sums unflushed_;  ///< At least those of the triggers that Admission has not seen yet, while there are any.
   uint64_t checked_rows_ = 0;
   Refused refused_;
-  std::vector<RefusalTally> tallies_ =
-      std::vector<RefusalTally>(static_cast<size_t>(last_of(RefusalReason{})) + 1);
+  std::vector<RefusalTally> tallies_ = std::vector<RefusalTally>(refusal_reasons);
   std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.
   bool is_late_ = false;                    ///< Whether the batch in hand is.
   size_t too_many_ = 0;  ///< How many of its decisions were refused for lack of the leader's time.
