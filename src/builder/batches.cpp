@@ -19,13 +19,13 @@ constexpr Duration straggler_wait = 2 * peer_patience;
 /// it. A batch of one part has no deadline, so by then the part is made here too, whatever the budget.
 constexpr Duration longest_wait = 5s;
 
-Job part_of(const Job& job, RangeSet<LinkId> links, const Geometry& detector) {
-  Job part = job;
-  std::erase_if(part.wanted, [&](const ModuleRanges& wanted) {
-    return !links.overlaps(detector.links_of(wanted.module));
+std::vector<ModuleRanges> wanted_on(const RangeSet<LinkId>& links, std::span<const ModuleRanges> all,
+                                    const Geometry& detector) {
+  std::vector<ModuleRanges> some;
+  std::ranges::copy_if(all, std::back_inserter(some), [&](const ModuleRanges& wanted) {
+    return links.overlaps(detector.links_of(wanted.module));
   });
-  part.only = std::move(links);
-  return part;
+  return some;
 }
 
 }  // namespace
@@ -48,37 +48,41 @@ void Batches::start(Peer leader, Job job) {
     world_.send(leader, JobDone{job.epoch, job.number});
     return;
   }
-  if (!batches_
-           .try_emplace(name,
-                        Batch{.started = world_.now(), .all_parts = sites.size(), .open_parts = sites.size()})
-           .second) {
+  Batch batch{.wanted = std::exchange(job.wanted, {}),
+              .started = world_.now(),
+              .all_parts = sites.size(),
+              .open_parts = sites.size()};
+  if (!batches_.try_emplace(name, std::move(batch)).second) {
     return;
   }
   for (auto& [site, links] : sites) {
-    OpenPart& part = open_[next_request_++];
-    part = {.batch = name, .first_builder = sites_.builder_for(site, job.number.value)};
-    if (sites.size() > 1) {
-      part.job = part_of(job, std::move(links), detector_);
-    } else {
-      std::swap(part.job, job);
-      part.job.only = std::move(links);
-    }
+    job.only = std::move(links);
+    open_[next_request_++] = {
+        .batch = name, .job = job, .first_builder = sites_.builder_for(site, job.number.value)};
     hand_out(next_request_ - 1);
   }
 }
 
 void Batches::hand_out(uint64_t request) {
   OpenPart& part = open_.at(request);
-  part.bytes = bytes_of(part.job, detector_);
+  std::vector<ModuleRanges>& wanted = batches_.at(part.batch).wanted;
+  part.bytes = bytes_of(wanted, part.job.only, detector_);
   part.helper = choose_helper(request);
   if (part.helper == self_ || dialler_.use(part.helper) != Dialler::State::open) {
     make_here(request);
     return;
   }
   parts_taken_over_ += part.helper != part.first_builder ? 1 : 0;
-  MakePart message{request, std::move(part.job)};
+  // Where hosts share the modules, each part has them all, so the message borrows the batch's.
+  const bool has_all = std::ranges::all_of(wanted, [&](const ModuleRanges& each) {
+    return part.job.only.overlaps(detector_.links_of(each.module));
+  });
+  MakePart message{request, part.job};
+  message.job.wanted = has_all ? std::exchange(wanted, {}) : wanted_on(part.job.only, wanted, detector_);
   world_.send(dialler_.peer(part.helper), message);
-  part.job = std::move(message.job);
+  if (has_all) {
+    wanted = std::move(message.job.wanted);
+  }
   part.helper_owes = true;
   timer_.start(world_.now());
 }
@@ -123,9 +127,8 @@ void Batches::make_here(uint64_t request) {
   PLUCK_CHECK(!part.was_tried_here);
   part.was_tried_here = part.is_being_made_here = true;
   parts_taken_over_ += part.first_builder != self_ ? 1 : 0;
-  std::vector<ModuleRanges> wanted = std::exchange(part.job.wanted, {});
   Job job = part.job;
-  job.wanted = std::move(wanted);
+  job.wanted = wanted_on(job.only, batches_.at(part.batch).wanted, detector_);
   const Peer leader = std::get<Peer>(part.batch);
   maker_.make({.job = std::move(job),
                .is_wanted = [=, this] { return open_.contains(request) && world_.is_open(leader); },

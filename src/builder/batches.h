@@ -44,7 +44,7 @@ class Batches {
   using BatchName = std::tuple<Peer, Epoch, JobNumber>;
   struct OpenPart {
     BatchName batch;
-    Job job;  ///< Its `only` has the part's links. It has no ranges once it has been tried here.
+    Job job;  ///< Its `only` has the part's links. The ranges are the batch's.
     uint32_t first_builder = 0;
     uint32_t helper = 0;  ///< That builder, or its stand-in.
     bool helper_owes = false;
@@ -54,6 +54,7 @@ class Batches {
     RangeSet<LinkId> unanswered;  ///< In any attempt so far.
   };
   struct Batch {
+    std::vector<ModuleRanges> wanted;
     Instant started;
     size_t all_parts = 0;
     size_t open_parts = 0;

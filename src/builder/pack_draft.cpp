@@ -10,13 +10,14 @@ constexpr size_t least_mean_part_bytes = 2048;
 
 }  // namespace
 
-uint64_t bytes_of(const Job& job, const Geometry& detector) {
+uint64_t bytes_of(std::span<const ModuleRanges> modules, const RangeSet<LinkId>& only,
+                  const Geometry& detector) {
   uint64_t samples = 0;
-  for (const ModuleRanges& wanted : job.wanted) {
+  for (const ModuleRanges& wanted : modules) {
     const LinkRange all = detector.links_of(wanted.module);
-    uint64_t links = job.only.empty() ? all.size() : 0;
-    for (auto next = std::ranges::upper_bound(job.only.ranges, all.begin, {}, &LinkRange::end);
-         next != job.only.ranges.end() && next->begin < all.end; ++next) {
+    uint64_t links = only.empty() ? all.size() : 0;
+    for (auto next = std::ranges::upper_bound(only.ranges, all.begin, {}, &LinkRange::end);
+         next != only.ranges.end() && next->begin < all.end; ++next) {
       links += (*next & all).size();
     }
     for (const SampleRange range : wanted.ranges) {
@@ -48,6 +49,7 @@ void join_ranges(Job& job) {
 PackDraft::PackDraft(Job job, const Geometry& detector, Complete on_complete)
     : job_(std::move(job)), detector_(detector), on_complete_(std::move(on_complete)) {
   join_ranges(job_);
+  received_.reserve(job_.wanted.size());
   RangeSet<LinkId>& links = outcome_.part.links;
   for (const ModuleRanges& wanted : job_.wanted) {
     links.add(detector_.links_of(wanted.module));

@@ -9,7 +9,11 @@
 namespace pluck {
 
 /// The samples that a job asks for, counting twice what it names twice.
-uint64_t bytes_of(const Job& job, const Geometry& detector);
+uint64_t bytes_of(std::span<const ModuleRanges> modules, const RangeSet<LinkId>& only,
+                  const Geometry& detector);
+inline uint64_t bytes_of(const Job& job, const Geometry& detector) {
+  return bytes_of(job.wanted, job.only, detector);
+}
 /// Sorts each module's ranges, none of which is empty, and joins those that touch.
 void join_ranges(Job& job);
 

@@ -90,7 +90,7 @@ void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {
     return;
   }
   const Job& job = draft.job();
-  StoredPart contents = StoredParts::describe(job, outcome.part);
+  StoredParts::Description contents = StoredParts::describe(job, outcome.part);
   blobs_.put_pack({.kind = BlobKind::pack,
                    .run = job.run,
                    .epoch = job.epoch,

@@ -32,22 +32,26 @@ RequestList::RequestList(const Config& config)
       latest_(config.nodes_of(Role::readout).size()) {}
 
 std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_t(uint32_t)> most_bytes) {
+  const Geometry& detector = draft.detector();
   for (const ModuleRanges& wanted : draft.job().wanted) {
-    for (const LinkRun& run : link_runs_[wanted.module.value]) {
-      const auto take = [&](LinkRange links, bool excluded) {
-        if (excluded) {
-          draft.expect_pieces(1);
-          draft.give_up({links, wanted.ranges}, GapReason::excluded);
-        } else {
-          add(run.readout, links, wanted.ranges, most_bytes(run.readout));
+    split_links(detector.links_of(wanted.module), draft.links(), [&](LinkRange some, bool is_wanted) {
+      if (!is_wanted) {
+        return;
+      }
+      for (const LinkRun& run : link_runs_[wanted.module.value]) {
+        if (!run.links.overlaps(some)) {
+          continue;
         }
-      };
-      split_links(run.links, draft.links(), [&](LinkRange links, bool is_wanted) {
-        if (is_wanted) {
-          split_links(links, draft.job().excluded, take);
-        }
-      });
-    }
+        split_links(run.links & some, draft.job().excluded, [&](LinkRange links, bool excluded) {
+          if (excluded) {
+            draft.expect_pieces(1);
+            draft.give_up({links, wanted.ranges}, GapReason::excluded);
+          } else {
+            add(run.readout, links, wanted.ranges, most_bytes(run.readout));
+          }
+        });
+      }
+    });
   }
   for (const Request& request : requests_) {
     draft.expect_pieces(request.pieces.size());
@@ -58,6 +62,16 @@ std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_
 void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges,
                       uint64_t most_bytes) {
   const uint64_t row_bytes = sample_bytes_ * links.size();
+  uint64_t bytes = 0;
+  for (const SampleRange range : ranges) {
+    bytes += range.size() * row_bytes;
+  }
+  if (bytes > 0 && bytes <= std::min(enough_piece_bytes, most_bytes)) {
+    Request& request = request_with_room(readout, bytes, most_bytes);
+    request.pieces.push_back({links, ranges});
+    request.bytes += bytes;
+    return;
+  }
   const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, most_bytes / row_bytes));
   const size_t most_ranges = std::min<size_t>(ranges.size(), enough_piece_bytes / row_bytes + 1);
   uint64_t piece_bytes = 0;

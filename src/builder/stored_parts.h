@@ -10,18 +10,23 @@ namespace pluck {
 /// is short of room asks for that, and does not store those samples again. Forgetting costs only room.
 class StoredParts {
  public:
+  /// A StoredPart whose ranges are encoded, since a list for each module costs far more to keep and to free.
+  struct Description : StoredPart {
+    Bytes encoded_wanted;
+    uint64_t weight = 0;  ///< What it takes in a leader's memory, counted in ranges.
+    SampleIndex end;
+  };
   /// The pack is still to be named, in add().
-  static StoredPart describe(const Job& job, const Part& part);
+  static Description describe(const Job& job, const Part& part);
 
   /// `began` is from before its samples were fetched.
-  void add(StoredPart part, Instant began);
+  void add(Description part, Instant began);
   StoredPartList list(const AskStoredParts& ask, Instant now) const;
 
  private:
   struct Entry {
-    StoredPart part;
+    Description part;
     Instant began;
-    SampleIndex end;
   };
 
   std::deque<Entry> entries_;

@@ -8,6 +8,8 @@ constexpr Duration ordinary_delay = 250ms;
 
 /// A write costs more than a small frame does, so one takes as many frames as fit this.
 constexpr uint64_t turn_bytes = 2048;
+constexpr uint64_t most_prefetched_bytes = 256;
+constexpr uint64_t prefetched_links = 3;
 
 /// The end of the samples whose time has come.
 SampleIndex due_at(const Geometry& geometry, DetectorTime now) {
@@ -61,6 +63,10 @@ void SimulatedLinks::write_until(HostTime now) {
 
 void SimulatedLinks::write(Link& link, SampleRange part, HostTime now) {
   const auto fill = [&](SampleRange range, Memory room) {
+    // Small frames are written in too many places at once for the processor to foresee the next links'.
+    for (size_t offset = 0; room.size() <= most_prefetched_bytes && offset < room.size(); offset += 64) {
+      __builtin_prefetch(room.data() + offset + prefetched_links * geometry_.frame_bytes(), 1);
+    }
     simulate_samples(recipe_, geometry_, link.id, range, room);
   };
   const SampleCount count{link.boot, static_cast<uint64_t>(part.begin.value)};

@@ -41,16 +41,29 @@ void ClaimedFrames::prepare(const SampleSet& frames) {
 bool ClaimedFrames::contains(FrameIndex frame) const {
   for (int searches = 0; searches < most_searches; ++searches) {
     const int64_t version = version_->load(std::memory_order_acquire);
-    const bool is_claimed = search(version, samples_of(frame).begin);
+    const SampleIndex sample = samples_of(frame).begin;
+    if (version == searched_version_ && sample < first_claimed_) {
+      return false;
+    }
+    const SampleIndex first = first_claimed(version);
+    const bool is_claimed = sample >= first && search(version, sample);
     std::atomic_thread_fence(std::memory_order_acquire);
     if (version_->load(std::memory_order_relaxed) == version) {
+      searched_version_ = version;
+      first_claimed_ = first;
       return is_claimed;
     }
   }
   return true;
 }
 
-/// A sample lies in a range if an odd number of bounds are at or before it. Usually none is.
+SampleIndex ClaimedFrames::first_claimed(int64_t version) const {
+  const std::span<SharedWord> copy = copies_[version & 1];
+  const bool is_empty = copy.size() < 2 || copy.front().load(std::memory_order_relaxed) == 0;
+  return SampleIndex{is_empty ? INT64_MAX : copy[1].load(std::memory_order_relaxed)};
+}
+
+/// A sample lies in a range if an odd number of bounds are at or before it.
 bool ClaimedFrames::search(int64_t version, SampleIndex sample) const {
   const std::span<SharedWord> copy = copies_[version & 1];
   const auto is_passed = [&](size_t bound) {
@@ -58,9 +71,6 @@ bool ClaimedFrames::search(int64_t version, SampleIndex sample) const {
   };
   size_t passed = 0;
   size_t end = 2 * std::min<uint64_t>(copy.front().load(std::memory_order_relaxed), copy.size() / 2);
-  if (end == 0 || !is_passed(0)) {
-    return false;
-  }
   // By hand, since the standard searches demand an order that a torn list may lack.
   while (passed < end) {
     const size_t middle = (passed + end) / 2;

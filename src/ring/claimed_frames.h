@@ -27,9 +27,14 @@ class ClaimedFrames {
  private:
   ClaimedFrames(const SharedWord& version, const std::array<Region<SharedWord>, 2>& lists, Memory memory,
                 size_t place, size_t places);
+  SampleIndex first_claimed(int64_t version) const;
   bool search(int64_t version, SampleIndex sample) const;
 
   const SharedWord* version_;
+  /// No earlier sample is claimed while the word is `searched_version_`. A writer asks about each frame that
+  /// it overwrites, and each list is in a page of its own.
+  mutable SampleIndex first_claimed_;
+  mutable std::optional<int64_t> searched_version_;
   /// In each, the number of ranges, and then the beginning and the end of each range, ascending.
   std::array<std::span<SharedWord>, 2> copies_;
 };

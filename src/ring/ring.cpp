@@ -45,10 +45,22 @@ std::byte* Ring::copy_all(std::span<const SampleRange> ranges, std::byte* out) c
 }
 
 void Ring::prefetch(std::span<const SampleRange> ranges) const {
-  // Further lines would be evicted before they are used.
-  constexpr size_t most_ranges = 32;
-  for (const SampleRange range : ranges.first(std::min(ranges.size(), most_ranges))) {
-    prefetch(range.begin);
+  if (has_large_frames()) {
+    return;
+  }
+  int frames_left = 48;  // Further lines would be evicted before they are used.
+  const uint64_t offset = slot_offset(0);
+  for (SampleRange rest : ranges) {
+    for (; !rest.empty(); rest.begin = first_frame_part(rest).end) {
+      if (--frames_left < 0) {
+        return;
+      }
+      const Slot slot = slot_at(frame_of(rest.begin), offset);
+      __builtin_prefetch(slot.stamp);
+      __builtin_prefetch(slot.samples + offset_in_frame(rest.begin));
+      __builtin_prefetch(slot.samples + offset_in_frame(first_frame_part(rest).end - 1));
+      asm volatile("");
+    }
   }
 }
 
@@ -79,8 +91,7 @@ std::optional<Ring::Slot> Ring::earlier_slot_of(FrameIndex frame) const {
 }
 
 void Ring::plan_reading(std::span<const SampleRange> ranges, ReadAhead& ahead) const {
-  constexpr uint64_t least_frame_bytes = 2048;
-  if (frame_samples * sample_bytes_ < least_frame_bytes) {
+  if (!has_large_frames()) {
     return;
   }
   for (SampleRange rest : ranges) {

@@ -98,7 +98,7 @@ class Ring {
     asm volatile("");  // Or GCC finds that the function has no effect, and drops the calls.
   }
 
-  /// The same for the first few of these ranges.
+  /// The same for the first few of these ranges, unless plan_reading() would list them.
   void prefetch(std::span<const SampleRange> ranges) const;
 
   /// Lists where copy() is likely to find the ranges, unless frames are so small that it would not pay.
@@ -124,6 +124,7 @@ class Ring {
   /// Another process writes the memory, so no word of it may make this one's arithmetic overflow.
   SampleIndex bounded(int64_t word) const { return std::clamp(SampleIndex{word}, SampleIndex{0}, end_); }
 
+  bool has_large_frames() const { return frame_samples * sample_bytes_ >= 2048; }
   std::optional<WriterHistory::Version> history() const;
   bool was_leapt_over(SampleIndex sample) const;
 
