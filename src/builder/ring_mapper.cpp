@@ -2,11 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace pluck {
 namespace {
 
 constexpr uint64_t least_frame_bytes = 4096;
 constexpr Duration look_interval = 500ms;
+constexpr size_t least_striped_modules = 16;
+
+/// The cost of small frames is in finding them, which is better spread over the readout nodes. But a part of
+/// many striped modules has as many tiny pieces, and to ask for those costs more than to find them.
+bool is_worth_mapping(const Config& config, const Node& self, std::span<const uint32_t> readouts) {
+  const size_t builders = std::ranges::count(config.nodes_of(Role::builder), self.host, &Node::host);
+  std::set<ModuleId> modules;
+  for (const LinkId link : config.links_of_readout(readouts.front())) {
+    modules.insert(config.detector.module_of(link));
+  }
+  return config.detector.frame_bytes() >= least_frame_bytes ||
+         (config.layout == LinkLayout::striped && readouts.size() <= builders &&
+          modules.size() >= least_striped_modules);
+}
 
 }  // namespace
 
@@ -17,9 +33,7 @@ RingMapper::RingMapper(const Config& config, const Node& self) : config_(config)
       readouts.push_back(node.index);
     }
   }
-  const size_t builders = std::ranges::count(config.nodes_of(Role::builder), self.host, &Node::host);
-  if (!readouts.empty() &&
-      (config.detector.frame_bytes() >= least_frame_bytes || readouts.size() <= builders)) {
+  if (!readouts.empty() && is_worth_mapping(config, self, readouts)) {
     thread_ = std::jthread([this, readouts](const std::stop_token& stop) { keep_mapped(readouts, stop); });
   }
 }

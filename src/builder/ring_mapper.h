@@ -11,9 +11,8 @@ namespace pluck {
 
 /// Maps the rings of the builder's own host, on a thread of its own, since that takes seconds.
 ///
-/// The cost of small frames is in finding them, so they are left to the readout nodes if the host has more of
-/// those than builders. Rings that cannot be mapped are simply fetched from, and those that are deleted are
-/// let go.
+/// It leaves out most rings of small frames. Rings that cannot be mapped are simply fetched from, and those
+/// that are deleted are let go.
 class RingMapper {
  public:
   RingMapper(const Config& config, const Node& self);
