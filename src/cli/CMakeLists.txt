@@ -15,6 +15,7 @@ target_link_libraries(pluck PRIVATE
   pluck_monitor
   pluck_play
   pluck_readout
+  pluck_self_trigger
   pluck_storage
   pluck_trigger
   pluck_verify

@@ -26,6 +26,7 @@
 #include "monitor/run.h"
 #include "net/credentials.h"
 #include "readout/run.h"
+#include "self_trigger/run.h"
 #include "storage/mount_guard.h"
 #include "storage/run.h"
 #include "trigger/run.h"
@@ -63,7 +64,7 @@ Result<> run_role(const Config& config, const Node& node, const std::filesystem:
     case Role::finder:
       return run_finder(config, node);
     case Role::self_trigger:
-      break;
+      return run_self_trigger(config, node);
   }
   return {};
 }

@@ -16,6 +16,7 @@
 #include "monitor/archive_lag.h"
 #include "monitor/overview.h"
 #include "monitor/recording.h"
+#include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
 #include "output/json.h"
 
@@ -78,8 +79,10 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   json["archive"] = lag ? lag->json() : Json();
   json["until_full_s"] = seconds_until_full(status, config);
   json["single_copy_blobs"] = status.single_copy_blobs;
+  const std::optional<SelfTriggerState> self_trigger = self_trigger_state(status, config);
   json["dumps"] = dumps_json(status.trigger, status.during.end);
   json["dump_room"] = dump_room_json(status.trigger);
+  json["self_trigger"] = self_trigger ? self_trigger->json() : Json();
   json["single_rack_blobs"] = count_single_rack_blobs(config, status);
   json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
   json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");
@@ -133,7 +136,7 @@ void print_run(const LogState* state) {
 void print_nodes(const ClusterStatus& status, const Config& config) {
   std::vector<std::string> counts;
   for (const Role role : {Role::readout, Role::trigger, Role::etcd, Role::builder, Role::storage,
-                          Role::monitor, Role::archiver, Role::finder}) {
+                          Role::monitor, Role::archiver, Role::finder, Role::self_trigger}) {
     const std::span<const Node> nodes = config.nodes_of(role);
     const auto ready = std::ranges::count_if(nodes, [&](const Node& node) {
       const std::optional<Report>& report = status.reports.at(node.id.value);
@@ -185,6 +188,9 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
     print_slowest(leader.slowest);
   } else {
     print_row("Leader", status.trigger ? "none: " + status.trigger->activity : "none");
+  }
+  if (const std::optional<SelfTriggerState> self_trigger = self_trigger_state(status, config)) {
+    print_row("Self-trigger", self_trigger->in_words());
   }
   if (const std::optional<ArchiveLag> lag = archive_lag(status, config)) {
     print_row("Archive",

@@ -6,8 +6,8 @@ namespace pluck {
 namespace {
 
 /// A bad program shows first where it costs least.
-constexpr std::array turns{Role::monitor, Role::etcd,    Role::trigger,  Role::builder,
-                           Role::storage, Role::readout, Role::archiver, Role::finder};
+constexpr std::array turns{Role::monitor, Role::etcd,     Role::trigger, Role::builder,     Role::storage,
+                           Role::readout, Role::archiver, Role::finder,  Role::self_trigger};
 
 using Hindrance = std::optional<std::string>;
 

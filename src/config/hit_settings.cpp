@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "config/outside_plan.h"
 #include "format/hit_messages.h"
 
 namespace pluck {
@@ -10,6 +11,7 @@ namespace {
 
 /// By default a channel screams if it has more than one hit in so many samples.
 constexpr int64_t usual_samples_per_hit = 200;
+constexpr double most_times_noise = 1000;
 /// A finder works in blocks of max_hit_samples, looks one ahead, and may wait for half of the buffer.
 constexpr int64_t least_buffer_samples = 8 * max_hit_samples;
 
@@ -45,6 +47,7 @@ void read_hits(Section& root, Config& config) {
   config.hits.threshold = section.integer("threshold", {1, UINT16_MAX - 1});
   config.hits.max_rate_hz = section.integer("max_rate_hz", {1, sample_rate},
                                             std::max<int64_t>(1, sample_rate / usual_samples_per_hit));
+  config.hits.times_noise = section.number("times_noise", {0, most_times_noise}, 0);
   read_masked(section, config);
 }
 
@@ -65,21 +68,9 @@ void add_finders(Section& root, Config& config) {
                                     "more readout nodes",
                                     channels, max_finder_channels));
   }
-  uint64_t port = 0;
-  for (const Node& node : config.nodes) {
-    port = std::max<uint64_t>(port, node.port + ports_of(node.role));
-  }
-  if (port + readouts.size() - 1 > UINT16_MAX) {
+  if (!add_outside_plan(Role::finder, config)) {
     root.refuse("hits",
                 fmt::format("the finders' ports would run past {}; lower cluster.base_port", UINT16_MAX));
-  }
-  for (Node finder : std::vector(readouts.begin(), readouts.end())) {
-    finder.id = NodeId(config.nodes.size());
-    finder.role = Role::finder;
-    finder.name = fmt::format("{}-{}", name_of(finder.role), finder.index);
-    finder.port = port + finder.index;
-    finder.dir.replace_filename(finder.name);
-    config.nodes.push_back(std::move(finder));
   }
 }
 

@@ -32,6 +32,7 @@ constexpr std::array live_keys{
     LiveKeys{format_key, ~roles(Role::link)},
     LiveKeys{quota_key, roles(Role::storage, Role::trigger)},
     LiveKeys{"hits.", roles(Role::finder, Role::monitor)},
+    LiveKeys{"self_trigger.", roles(Role::monitor)},  // The others have it from the log.
 };
 
 const LiveKeys* find_live(std::string_view key) {

@@ -12,6 +12,7 @@
 #include "config/parse.h"
 #include "config/placement.h"
 #include "config/section.h"
+#include "config/self_trigger_settings.h"
 #include "config/spares.h"
 #include "core/number_text.h"
 #include "core/tracks.h"
@@ -267,6 +268,7 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   read_admission(root.section("admission"), config);
   read_archive(root, config);
   read_hits(root, config);
+  config.self_trigger = read_self_trigger(root, config);
   const Placement placement(root, cluster, config);
   const std::vector<std::string> spares = read_spares(cluster);
   document.refuse_unknown_keys();
@@ -280,6 +282,7 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   config.nodes = placement.nodes(config.source.places);
   mark_spares(cluster, spares, config);
   add_finders(root, config);
+  add_self_triggers(root, config);
   PLUCK_TRY(document.verdict());
 
   KeyValues values = document.values();
@@ -311,6 +314,15 @@ std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& d
   Document document(text, {});
   const ModuleSet modules = read_uninstalled(document.root().section("detector"), detector);
   return document.verdict() ? std::optional(modules) : std::nullopt;
+}
+
+std::optional<SelfTriggerSettings> self_trigger_in(std::string_view text, const Config& alike) {
+  if (!check_nesting(text, {})) {
+    return std::nullopt;
+  }
+  Document document(text, {});
+  const SelfTriggerSettings settings = read_self_trigger(document.root(), alike);
+  return document.verdict() ? std::optional(settings) : std::nullopt;
 }
 
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,

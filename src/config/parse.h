@@ -35,4 +35,7 @@ std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& d
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
                             const std::optional<std::filesystem::path>& dir = std::nullopt);
 
+/// `alike` may differ from the text in live keys. Nothing if the table is wrong.
+std::optional<SelfTriggerSettings> self_trigger_in(std::string_view text, const Config& alike);
+
 }  // namespace pluck

@@ -15,8 +15,6 @@ constexpr int64_t least_telling_samples = 1024;
 constexpr Duration trouble_memory = 10s;
 constexpr size_t most_named = 8;
 constexpr size_t most_logged = 64;
-/// The RMS of normal noise, over its mean distance from the middle.
-constexpr double rms_per_distance = 1.2533;
 
 std::string names_of(const std::ranges::sized_range auto& channels, size_t most) {
   std::vector<std::string> names;

@@ -9,6 +9,9 @@ constexpr int64_t least_allowed_burst = 32;
 /// A screaming channel stays masked for this much longer than its burst.
 constexpr Duration least_mask = 1s;
 
+/// A channel's noise is followed over about so many blocks.
+constexpr int64_t noise_blocks = 32;
+
 void start_pedestal(ChannelState& channel, uint16_t median) {
   channel.pedestal = median * ChannelState::parts_of_count;
   channel.one_sided_blocks = 0;
@@ -39,6 +42,7 @@ int64_t first_outside(const SampleBlock& block, uint32_t channel, int64_t sample
 ChannelSearch::ChannelSearch(const Config& config, SurveyKernel kernel)
     : geometry_(config.detector),
       threshold_(static_cast<int32_t>(config.hits.threshold)),
+      threshold_per_distance_(config.hits.times_noise * rms_per_distance / ChannelState::parts_of_count),
       debt_of_hit_(Duration{1s} / config.hits.max_rate_hz),
       most_debt_(std::max(allowed_burst, least_allowed_burst * debt_of_hit_)),
       masked_debt_(most_debt_ + least_mask),
@@ -78,11 +82,12 @@ bool ChannelSearch::search(LinkId link, SampleBlock& block, absl::FunctionRef<vo
     ChannelState& channel = channels[number];
     const uint16_t taken = std::exchange(channel.taken, 0);
     const size_t earlier_hits = hits.size();
+    const int32_t threshold = threshold_of(channel, found.distance[number], present);
     // So a masked channel costs no more than one at the highest allowed rate.
     if (channel.debt <= masked_debt_) {
       channel.tally.samples_for_hits += present;
-      if (found.farthest[number] > threshold_) [[unlikely]] {
-        channel.taken = trace({.link = link, .channel = number}, block, taken, next, hits);
+      if (found.farthest[number] > threshold) [[unlikely]] {
+        channel.taken = trace({.link = link, .channel = number}, threshold, block, taken, next, hits);
         const auto count = static_cast<int64_t>(hits.size() - earlier_hits);
         channel.tally.hits += count;
         channel.debt += count * debt_of_hit_;
@@ -101,6 +106,25 @@ bool ChannelSearch::search(LinkId link, SampleBlock& block, absl::FunctionRef<vo
     }
   }
   return has_other_masks;
+}
+
+/// The block, whose samples have this distance in all, counts towards the noise. It counts as at most twice
+/// as noisy as the channel has been, or as one count, so that pulses hardly raise the threshold.
+int32_t ChannelSearch::threshold_of(ChannelState& channel, int64_t distance, int64_t samples) const {
+  if (threshold_per_distance_ == 0) {
+    channel.distance = 0;
+    return threshold_;
+  }
+  // The parts of a count are as many as a whole block's samples.
+  static_assert(ChannelState::parts_of_count == block_samples);
+  const int64_t known = channel.distance;
+  const int64_t seen = samples == block_samples ? distance : distance * block_samples / samples;
+  const int64_t most = std::max<int64_t>(2 * known, ChannelState::parts_of_count);
+  channel.distance =
+      known == 0 ? std::max<int64_t>(seen, 1)
+                 : (known * (noise_blocks - 1) + std::min(seen, most) + noise_blocks / 2) / noise_blocks;
+  return std::max(threshold_,
+                  static_cast<int32_t>(static_cast<double>(channel.distance) * threshold_per_distance_));
 }
 
 void ChannelSearch::take_over(ChannelState& channel) const {
@@ -129,7 +153,7 @@ void ChannelSearch::start_pedestals(SampleBlock& block, absl::FunctionRef<void(S
 }
 
 /// Returns how many samples of the next block the last hit has.
-uint16_t ChannelSearch::trace(FoundHit hit, const SampleBlock& block, int64_t from,
+uint16_t ChannelSearch::trace(FoundHit hit, int32_t threshold, const SampleBlock& block, int64_t from,
                               absl::FunctionRef<const SampleBlock&()> next, std::vector<FoundHit>& hits) {
   const uint32_t channel = hit.channel;
   const int32_t pedestal = survey_.pedestals()[channel];
@@ -138,11 +162,11 @@ uint16_t ChannelSearch::trace(FoundHit hit, const SampleBlock& block, int64_t fr
            pedestal;
   };
   int64_t sample = from;
-  while ((sample = first_outside(block, channel, sample, pedestal - threshold_, 2 * threshold_)) <
+  while ((sample = first_outside(block, channel, sample, pedestal - threshold, 2 * threshold)) <
          block_samples) {
     const int32_t side = block.at(sample, channel) > pedestal ? 1 : -1;
     hit = {.t = geometry_.time_of(block.first + sample), .link = hit.link, .channel = channel};
-    for (; hit.samples < max_hit_samples && side * height_at(sample) > threshold_; ++hit.samples, ++sample) {
+    for (; hit.samples < max_hit_samples && side * height_at(sample) > threshold; ++hit.samples, ++sample) {
       hit.peak = side * std::max(side * hit.peak, side * height_at(sample));
       hit.charge += height_at(sample);
     }

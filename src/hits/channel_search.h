@@ -29,6 +29,8 @@ struct ChannelState {
   Tally tally;
   /// Each hit adds the time between two at the highest allowed rate, and searched time pays it off.
   Duration debt{};
+  /// Its mean distance from the pedestal over some dozens of blocks, in parts of a count. 0 if not known.
+  int64_t distance = 0;
   int32_t pedestal = no_pedestal;  ///< In parts of a count.
   uint16_t taken = 0;              ///< So many samples of the next block belong to the last hit.
   uint8_t one_sided_blocks = 0;    ///< In a row.
@@ -36,12 +38,15 @@ struct ChannelState {
 
   void forget_samples() {
     pedestal = no_pedestal;
+    distance = 0;
     taken = 0;
     one_sided_blocks = 0;
   }
 };
 static_assert(std::has_unique_object_representations_v<ChannelState>);
 
+/// The RMS of normal noise, over its mean distance from the middle.
+inline constexpr double rms_per_distance = 1.2533;
 /// After so many blocks that lie wholly on one side of the pedestal, that starts again from the median.
 inline constexpr int blocks_for_new_pedestal = 16;
 
@@ -61,12 +66,14 @@ class ChannelSearch {
  private:
   void start_pedestals(SampleBlock& block, absl::FunctionRef<void(SampleBlock&)> load_next,
                        std::span<ChannelState> channels);
-  uint16_t trace(FoundHit hit, const SampleBlock& block, int64_t from,
+  int32_t threshold_of(ChannelState& channel, int64_t distance, int64_t samples) const;
+  uint16_t trace(FoundHit hit, int32_t threshold, const SampleBlock& block, int64_t from,
                  absl::FunctionRef<const SampleBlock&()> next, std::vector<FoundHit>& hits);
   bool review_mask(ChannelState& channel) const;
 
   Geometry geometry_;
   int32_t threshold_;
+  double threshold_per_distance_;
   Duration debt_of_hit_;
   Duration most_debt_;    ///< With more, a channel screams.
   Duration masked_debt_;  ///< It then starts from this.

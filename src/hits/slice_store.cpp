@@ -4,7 +4,7 @@ namespace pluck {
 namespace {
 
 /// Raise it with any change to what the memory holds. The slices of another are dropped.
-constexpr uint32_t slice_memory_format = 1;
+constexpr uint32_t slice_memory_format = 2;
 /// About a minute of slices, unless their bytes fill the room first.
 constexpr uint64_t most_kept_slices = 6000;
 constexpr uint64_t ring_bytes_per_kept_byte = 64;

@@ -36,6 +36,7 @@ uint64_t process_bytes(const Config& config, Role role) {
     case Role::finder:
       return 8 * megabyte;
     case Role::monitor:
+    case Role::self_trigger:
       return 16 * megabyte;
     case Role::etcd:
       return 200 * megabyte;  // With its log in shared memory.

@@ -12,6 +12,7 @@
 
 #include "config/copy_watch.h"
 #include "config/load.h"
+#include "config/outside_plan.h"
 #include "format/configuration.h"
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
@@ -139,20 +140,19 @@ class Supervisor {
   /// Nodes outside the plan come and go with the settings.
   void take_up(const Config& config) {
     std::erase_if(slots_, [&](const Slot& slot) {
-      const bool has_left = slot.node.role == Role::finder && !config.find_node(slot.node.name);
+      const bool has_left = slot.node.role > last_of(Role{}) && !config.find_node(slot.node.name);
       if (has_left) {
         end_node(slot);
       }
       return has_left;
     });
     // An earlier supervisor may have ended before it saw them leave.
-    for (const Node& readout : config.nodes_of(Role::readout)) {
-      const std::string finder = fmt::format("{}-{}", name_of(Role::finder), readout.index);
-      if (readout.host == host_.name() && !config.find_node(finder)) {
-        end_node({.lock = lock_file(host_.config(), finder)});
+    for (const Node& node : nodes_outside_plan(config)) {
+      if (node.host == host_.name() && !config.find_node(node.name)) {
+        end_node({.lock = lock_file(host_.config(), node.name)});
       }
     }
-    for (const Node& node : config.nodes_of(Role::finder)) {
+    for (const Node& node : std::span(config.nodes).subspan(config.planned_nodes().size())) {
       const auto is_its = [&](const Slot& slot) { return slot.node.name == node.name; };
       if (node.host == host_.name() && std::ranges::none_of(slots_, is_its)) {
         add_slot(node);

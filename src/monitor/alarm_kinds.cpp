@@ -67,6 +67,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"no_room_for_dump", warning,
      "Free the disks by archiving runs. If empty ones would not do, tell an expert."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts. `timedatectl` shows its state."},
+    {"self_trigger_trouble", warning,
+     "Activity may be getting no records. Bring back the finder that it names, or do what it says."},
     {"bad_channels", warning,
      "Look at them under \"Live waveforms\", and tell the detector's expert. List known ones in "
      "hits.masked."},

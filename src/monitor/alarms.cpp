@@ -425,6 +425,9 @@ class AlarmFinder {
       raise("archive_trouble", std::move(text)).explains({unarchived});
     } else if (node.role == Role::finder && !text.ends_with("wrong MTU")) {  // Any node may say that.
       raise("bad_channels", std::move(text));
+    } else if (node.role == Role::self_trigger && !text.ends_with("wrong MTU")) {
+      const bool is_of_channels = text.find(": muted") != std::string::npos;
+      raise(is_of_channels ? "bad_channels" : "self_trigger_trouble", std::move(text));
     } else if (node.role == Role::builder) {
       raise("node_trouble", std::move(text)).is({no_room, waiting});
     } else if (has_silent_member(node)) {
@@ -439,7 +442,7 @@ class AlarmFinder {
 
   void check_reports() {
     for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder,
-                            Role::archiver, Role::monitor, Role::finder}) {
+                            Role::archiver, Role::monitor, Role::finder, Role::self_trigger}) {
       std::vector<std::pair<const Node*, std::string>> lines;
       for (const auto& [words, alike] : complaints_of(role)) {
         const size_t own_lines = alike.size() > max_alarms_alike ? 1 : alike.size();

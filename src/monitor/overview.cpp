@@ -7,6 +7,7 @@
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
 #include "monitor/recording.h"
+#include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
 #include "output/json.h"
 
@@ -136,7 +137,7 @@ std::string_view node_state(const ClusterStatus& status, const Node& node) {
 Json roles_json(const ClusterStatus& status, const Config& config) {
   Json roles = Json::array();
   for (const Role role : {Role::trigger, Role::etcd, Role::builder, Role::storage, Role::archiver,
-                          Role::readout, Role::finder}) {
+                          Role::readout, Role::finder, Role::self_trigger}) {
     Json states = Json::array();
     for (const Node& node : config.nodes_of(role)) {
       states.push_back(node_state(status, node));
@@ -188,6 +189,7 @@ Json refusals_json(const ClusterStatus& status, const Config& config) {
 
 Json overview_json(const ClusterStatus& status, const Trends& trends, const Config& config) {
   const Activity recent = trends.recent();
+  const std::optional<SelfTriggerState> self_trigger = self_trigger_state(status, config);
   const std::optional<ArchiveLag> lag = archive_lag(status, config);
   const Recording recording = find_recording(status, config);
   return {{"recording", {{"state", name_of(recording.state)}, {"text", recording.text}}},
@@ -204,6 +206,7 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
           {"modules", modules_json(status, recent, config.detector)},
           {"roles", roles_json(status, config)},
           {"disks", disks_json(status, trends, config)},
+          {"self_trigger", self_trigger ? Json(self_trigger->json()) : Json()},
           {"archive", lag ? Json(lag->json()) : Json()},
           {"dumps", dumps_json(status.trigger, status.during.end)},
           {"dump_room", dump_room_json(status.trigger)},

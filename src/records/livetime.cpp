@@ -92,6 +92,25 @@ void RunHistory::note(DetectorTime at, const AccountingBegan& accounting) {
   }
 }
 
+void RunHistory::note(DetectorTime /*at*/, const SearchGaps& search) {
+  is_self_triggered_ = true;
+  Inhibit inhibit{.cause = DeadCause::unsearched, .type = std::string(cluster_type)};
+  shared_.try_emplace(*inhibit.type);  // It has figures of its own, though it may never have a share.
+  const RangeSet<ModuleId> all{{{ModuleId{0}, ModuleId{detector_.modules}}}};
+  for (const auto& [during, modules] : search.gaps) {
+    if ((all - modules).empty()) {
+      inhibit.module.reset();
+      dead_[inhibit].add(during);
+      continue;
+    }
+    for (const Range<ModuleId> some : (modules & all).ranges) {
+      for (inhibit.module = some.begin; *inhibit.module < some.end; ++*inhibit.module) {
+        dead_[inhibit].add(during);
+      }
+    }
+  }
+}
+
 void RunHistory::end_spell(const Inhibit& inhibit, DetectorTime at) {
   if (const auto spell = open_spells_.extract(inhibit)) {
     dead_[spell.key()].add({spell.mapped(), at});
@@ -151,6 +170,9 @@ TimeAccount RunHistory::account(TimeRange span, std::optional<ModuleId> module, 
   const LinkRange links = module ? detector_.links_of(*module) : LinkRange{{}, LinkId{detector_.links()}};
   account.excluded = shrink_to(live - excluded_throughout(links, live), "excluded");
   for (const DeadCause cause : failures_to_deliver) {
+    account.dead[cause] = shrink_to(without(live, cause, module, type), name_of(cause));
+  }
+  if (constexpr DeadCause cause = DeadCause::unsearched; is_self_triggered_) {
     account.dead[cause] = shrink_to(without(live, cause, module, type), name_of(cause));
   }
   account.live = length_of(live);

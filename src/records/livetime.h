@@ -85,7 +85,7 @@ class RunHistory {
   void note(DetectorTime /*at*/, const ArchivedRuns& /*runs*/) {}
   void note(DetectorTime /*at*/, const DumpSaved& /*dump*/) {}
   void note(DetectorTime /*at*/, const WrongClocksChanged& /*change*/) {}
-  void note(DetectorTime /*at*/, const SearchGaps& /*gaps*/) {}
+  void note(DetectorTime at, const SearchGaps& search);
   void note(DetectorTime at, const PrescalesChanged& change);
   void note(DetectorTime at, const PhaseChanged& change);
   void note(DetectorTime at, const ExclusionsChanged& change);
@@ -114,6 +114,7 @@ class RunHistory {
   std::map<std::string, TimeSet> shared_;        ///< When each type had a share.
   std::map<Inhibit, DetectorTime> open_spells_;  ///< With their beginnings.
   std::vector<TimeRange> unmeasured_outages_;
+  bool is_self_triggered_ = false;
   std::map<std::string, std::vector<PrescaleSpell>> prescales_;  ///< Each ends only where the next begins.
 };
 

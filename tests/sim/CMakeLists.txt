@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
 
-pluck_library(sim pluck_archiver pluck_builder pluck_client pluck_link pluck_readout pluck_storage pluck_trigger)
+pluck_library(sim pluck_archiver pluck_builder pluck_client pluck_hits pluck_link pluck_readout
+              pluck_self_trigger pluck_storage pluck_trigger)
 target_include_directories(pluck_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 set_source_files_properties(formats.cpp PROPERTIES COMPILE_DEFINITIONS
                             PLUCK_GOLDEN_FILES="${PROJECT_SOURCE_DIR}/tests/golden/files")

@@ -2,8 +2,11 @@
 
 #include "builder/builder.h"
 #include "format/configuration.h"
+#include "hits/finder_node.h"
+#include "hits/slice_store.h"
 #include "link/simulated_links.h"
 #include "readout/readout_node.h"
+#include "self_trigger/self_trigger_node.h"
 #include "sim/archiver.h"
 #include "sim/boards.h"
 #include "storage/storage_node.h"
@@ -70,6 +73,7 @@ Cluster::Cluster(SimLoop& loop, const Config& config)
     SharedMemory& memory = memories_.emplace_back(
         std::vector<std::byte>(rings.size), std::vector<std::byte>(holds->layout().size), std::move(holds));
     memory.writers_holds->replace({memory.holds});
+    memory.slices.resize(config.hits.is_on() ? SliceLayout(config, node.index).size : 0);
   }
 }
 
@@ -136,6 +140,12 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
       });
     case Role::archiver:
       return make_archiver(world, *archive, config, node);
+    case Role::finder:
+      return make_finder(world, config, node, memories_[node.index].slices,
+                         {.rings = [this, &node] { return CurrentRings::Lease{memories_[node.index].rings}; },
+                          .excluded = [] { return RangeSet<LinkId>{}; }});
+    case Role::self_trigger:
+      return make_self_trigger(world, config);
     default:
       PLUCK_CHECK(node.role == Role::storage);
       disks_[node.index].mount(world);
@@ -169,6 +179,7 @@ void Cluster::power_off(const std::string& host) {
     } else if (node.role == Role::readout) {
       std::ranges::fill(memories_[node.index].rings, std::byte{0});
       std::ranges::fill(memories_[node.index].holds, std::byte{0});
+      std::ranges::fill(memories_[node.index].slices, std::byte{0});
     }
   }
 }

@@ -67,6 +67,7 @@ class Cluster {
     std::vector<std::byte> rings;
     std::vector<std::byte> holds;
     std::unique_ptr<CurrentHolds> writers_holds;
+    std::vector<std::byte> slices;
   };
 
   const Config& config_for(const Node& node);

@@ -18,7 +18,9 @@ function roleRow({name, states}) {
 }
 
 /** @param {Overview} overview */
-export function showNodes({roles}) {
+export function showNodes({roles, self_trigger: selfTrigger}) {
+  part('self-trigger').hidden = !selfTrigger;
+  setText('self-trigger', `Self-trigger: ${selfTrigger?.text}`);
   setChildren(part('nodes'), roles.map(roleRow));
 }
 

@@ -99,6 +99,7 @@ interface Overview {
   recent: Recent;
   history: Array<Rates&{age_s: number}>;
   modules: ModuleStatus[];
+  self_trigger: {text: string}|null;
   roles: Array<{name: string, states: string[]}>;
   disks: Disk[];
   archive: {lag_s: number, waiting_bytes: number, waiting_runs: number, free_bytes: number|null}|null;

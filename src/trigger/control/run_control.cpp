@@ -48,11 +48,14 @@ RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledg
       next_settings_(next_settings(context.config, configuration)),
       clock_(clock),
       restatement_(ledger.restatement),
-      prefix_(context, log, ledger, configuration, [this] {
-        if (restatement_) {
-          restate_start();
-        }
-      }) {
+      prefix_(context, log, ledger, configuration,
+              [this] {
+                if (restatement_) {
+                  restate_start();
+                }
+              }),
+      search_(context, log, clock) {
+  search_.take_up(configuration.in_force());
   if (is_salvage(log.epoch(), ledger.header)) {
     skip_lost_tail(ledger.header);
   }
@@ -138,6 +141,11 @@ bool RunControl::detector_has_changed() const {
 }
 
 void RunControl::on_command(Peer peer, const Command& command) {
+  // It is no operator's command, so it leaves no trace among those, and overtakes none that matters to it.
+  if (const auto* note = std::get_if<NoteSearch>(&command.action)) {
+    answer(peer, command.tag, carry_out(*note, command.repeated));
+    return;
+  }
   if (const auto* release = std::get_if<ReleaseRun>(&command.action);
       release != nullptr && !release->last_look.empty()) {
     // An earlier sending must not take effect after this one has been refused.
@@ -263,6 +271,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   }
   finish_runs();
   prefix_.step();
+  search_.step();
   for (; !untold_.empty() && log_.has_reached(untold_.front().first); untold_.pop_front()) {
     context_.tell(std::move(untold_.front().second));
   }
@@ -315,7 +324,9 @@ Result<> RunControl::carry_out(const StartRun& command, bool repeated) {
   }
   PLUCK_TRY(check_comment(command.comment));
   PLUCK_TRY(check_reserved(command.run));
-  return start(command.run, clock_.now(), command.comment);
+  PLUCK_TRY(start(command.run, clock_.now(), command.comment));
+  search_.begin_run(restatement_.value().at, false);
+  return {};
 }
 
 Result<> RunControl::carry_out(const RollRun& roll, bool repeated) {
@@ -330,7 +341,9 @@ Result<> RunControl::carry_out(const RollRun& roll, bool repeated) {
   PLUCK_TRY(check_reserved(roll.run));
   const DetectorTime now = clock_.now();
   stop(now);
-  return start(roll.run, now, roll.comment);
+  PLUCK_TRY(start(roll.run, now, roll.comment));
+  search_.begin_run(restatement_.value().at, true);
+  return {};
 }
 
 Result<> RunControl::start(RunNumber run, DetectorTime at, const std::string& comment) {
@@ -391,6 +404,7 @@ void RunControl::stop() {
 
 void RunControl::begin_stopping(DetectorTime at) {
   const RunNumber run = log_.state().run;
+  search_.end_run(at);
   change_phase(run, RunPhase::stopping, at);
   cut_last_volume(log_.change_state());
   if (restatement_) {
@@ -447,12 +461,13 @@ bool RunControl::is_open() const {
 
 Result<> RunControl::carry_out(const Reconfigure& command, bool /*repeated*/) {
   PLUCK_TRY(configuration_.apply(command));
+  search_.take_up(configuration_.in_force());
   next_settings_ = next_settings(context_.config, configuration_);
   return {};
 }
 
-Result<> RunControl::carry_out(const NoteSearch& /*note*/, bool /*repeated*/) {
-  return failure("this leader keeps no log of the self-trigger's search");
+Result<> RunControl::carry_out(const NoteSearch& note, bool /*repeated*/) {
+  return search_.note(note);
 }
 
 Result<> RunControl::carry_out(const Depart& /*depart*/, bool /*repeated*/) {

@@ -11,6 +11,7 @@
 #include "trigger/control/configuration_log.h"
 #include "trigger/control/dead_time_log.h"
 #include "trigger/control/return_check.h"
+#include "trigger/control/search_keeper.h"
 #include "trigger/election/follower.h"
 #include "trigger/freeing/log_prefix.h"
 
@@ -108,7 +109,7 @@ class RunControl {
   Result<> carry_out(SetRetired set, bool repeated);
   Result<> carry_out(MarkCleanEnd mark, bool repeated);
   Result<> carry_out(const Reconfigure& command, bool repeated);
-  static Result<> carry_out(const NoteSearch& note, bool repeated);
+  Result<> carry_out(const NoteSearch& note, bool repeated);
   static Result<> carry_out(const Depart& depart, bool repeated);
 
   void skip_lost_tail(const PageHeader& last);
@@ -133,6 +134,7 @@ class RunControl {
   std::optional<RunEvent> restatement_;  ///< Of the latest run's start.
   std::optional<PageNumber> restate_after_;
   LogPrefix prefix_;
+  SearchKeeper search_;
   std::map<RunNumber, uint64_t> unsaved_;
   std::vector<Reply> replies_;
   std::deque<std::pair<LogWriter::Mark, Occurrence>> untold_;  ///< Commands that await their commit.

@@ -1,0 +1,1 @@
+pluck_library(self_trigger pluck_client pluck_net)
