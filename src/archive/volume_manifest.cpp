@@ -42,18 +42,22 @@ Range<T> range_from(const Json& json) {
 Json settings_json(const RunSettings& settings) {
   static_assert(boost::pfr::tuple_size_v<RunSettings> == 9, "a manifest restates every setting");
   const Geometry& detector = settings.detector;
-  return {{"modules", detector.modules},
-          {"links_per_module", detector.links_per_module},
-          {"channels", detector.channels},
-          {"sample_period_ns", detector.sample_period.count()},
-          {"weights", settings.selection.weights},
-          {"min_charge", settings.selection.min_charge},
-          {"selection_seed", hex_text(settings.selection.seed)},
-          {"simulated", settings.simulated},
-          {"simulation_seed", settings.simulation_seed},
-          {"tracks_hz", settings.tracks_hz},
-          {"waveform_checksum",
-           settings.waveform ? Json(hex_text(static_cast<uint64_t>(*settings.waveform))) : Json()}};
+  Json json{{"modules", detector.modules},
+            {"links_per_module", detector.links_per_module},
+            {"channels", detector.channels},
+            {"sample_period_ns", detector.sample_period.count()},
+            {"weights", settings.selection.weights},
+            {"min_charge", settings.selection.min_charge},
+            {"selection_seed", hex_text(settings.selection.seed)},
+            {"simulated", settings.simulated},
+            {"simulation_seed", settings.simulation_seed},
+            {"tracks_hz", settings.tracks_hz},
+            {"waveform_checksum",
+             settings.waveform ? Json(hex_text(static_cast<uint64_t>(*settings.waveform))) : Json()}};
+  for (const Range<ModuleId> modules : settings.uninstalled.ranges) {
+    json["uninstalled"].push_back(range_json(modules));
+  }
+  return json;
 }
 
 RunSettings settings_from(const Json& json) {
@@ -71,6 +75,10 @@ RunSettings settings_from(const Json& json) {
   }
   if (const Json& waveform = json.at("waveform_checksum"); !waveform.is_null()) {
     settings.waveform = Checksum{from_hex_text(waveform)};
+  }
+  for (const Json& modules : json.value("uninstalled", Json::array())) {
+    settings.uninstalled.ranges.push_back({ModuleId{number_from<uint32_t>(modules.at("begin"))},
+                                           ModuleId{number_from<uint32_t>(modules.at("end"))}});
   }
   return settings;
 }

@@ -89,7 +89,8 @@ TrafficSpec TrafficSpec::modest() const {
           .skew = skew,
           .full_detector_share = full_detector_share,
           .max_late = is_mixed() ? longest_delay() : 0s,
-          .min_charge = min_charge};
+          .min_charge = min_charge,
+          .uninstalled = uninstalled};
 }
 
 }  // namespace pluck

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/geometry.h"
 #include "core/range.h"
 #include "core/units.h"
 
@@ -68,6 +69,7 @@ struct TrafficSpec {
   int64_t min_charge = 0;            ///< No hit has less.
   /// The modules of each of the cluster's groups. Without any, each module counts as one.
   std::vector<std::vector<ModuleId>> groups;
+  ModuleSet uninstalled;                      ///< The traffic is that of a detector without these.
   std::optional<Range<Duration>> peak_times;  ///< Gives any mix a peak, or moves the one that it has.
   uint32_t hits = 0;       ///< Unless it is 0, `mixed` selects by activity alone, with so many hits.
   Duration early{};        ///< Decisions leave this long before their time.

@@ -72,8 +72,9 @@ Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime
       origin_(origin),
       slice_(slice),
       dice_(spec.seed, 2 * uint64_t{slice.index}),
-      selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{slice.index} + 1)),
-      drift_hz_(drift_rate(spec, detector)) {
+      part_(detector, spec.uninstalled),
+      selectors_(part_.within(spec), part_.detector(), Dice(spec.seed, 2 * uint64_t{slice.index} + 1)),
+      drift_hz_(drift_rate(spec, part_.detector())) {
   PLUCK_CHECK(spec.rate_hz > 0 && spec.spills.duty > 0 && spec.spills.period > 0s && detector.modules > 0);
   next_s_ = arrival_after(0);
   if (slice.index != 0) {
@@ -101,6 +102,7 @@ std::optional<Arrival> Traffic::next() {
     found = next_of_any_kind();
   }
   if (found) {
+    part_.renumber(found->decision.selector);
     round_times(*found);
   }
   return found;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "bench/dice.h"
+#include "bench/installed_part.h"
 #include "bench/mix.h"
 #include "bench/selector_source.h"
 #include "format/decision.h"
@@ -73,6 +74,7 @@ class Traffic {
   DetectorTime origin_;
   Slice slice_;
   Dice dice_;
+  InstalledPart part_;
   SelectorSource selectors_;
   double drift_hz_;
   uint64_t serial_ = 0;

@@ -214,8 +214,12 @@ void StorageView::review_partners() {
   size_t failures = 0;
   for (const StorageHost& host : order.hosts) {
     const bool is_wanted = well_in_use.size() < order.wanted || is_rack_wanted(host.front());
-    const bool is_used = is_wanted && (failures < most_tried_hosts || is_control(host.front()) ||
-                                       std::ranges::any_of(host, is_proven));
+    // Most of a plan's hosts may be spare, and those are tried in turn from the first.
+    const bool is_tried =
+        failures < most_tried_hosts &&
+        !std::ranges::all_of(host, [this](StorageId node) { return nodes_[node.value].is_spare; });
+    const bool is_used =
+        is_wanted && (is_tried || is_control(host.front()) || std::ranges::any_of(host, is_proven));
     for (const StorageId node : host) {
       if (is_used) {
         extend_need(node, linger);

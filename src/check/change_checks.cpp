@@ -1,8 +1,10 @@
 #include "check/change_checks.h"
 
+#include "check/stage_checks.h"
 #include "client/client.h"
 #include "config/live_keys.h"
 #include "config/parse.h"
+#include "config/spares.h"
 #include "core/wording.h"
 #include "launch/census.h"
 #include "output/text.h"
@@ -99,6 +101,10 @@ std::vector<Difference> moved_links(const Config& in_force, const Config& propos
   return differences;
 }
 
+bool is_of_stage(const Difference& difference) {
+  return difference.key == spare_key || difference.key == installed_key;
+}
+
 Result<> check_change(const Config& in_force, const Proposal& proposal, const std::filesystem::path& file) {
   PLUCK_TRY(check_all_live(in_force, proposal));
   const bool changes_format = std::ranges::count(proposal.differences, format_key, &Difference::key) > 0;
@@ -108,6 +114,16 @@ Result<> check_change(const Config& in_force, const Proposal& proposal, const st
         "nothing was applied, since the cluster has format {0}, and that never falls; set cluster.format to "
         "{0}, or leave it out",
         format_of(in_force));
+  }
+  if (std::ranges::any_of(proposal.differences, is_of_stage)) {
+    PLUCK_TRY(check_format_suffices(proposal.config)
+                  .and_then([&] { return Client::connect(in_force).and_then(&Client::status); })
+                  .and_then([&](const ClusterStatus& status) {
+                    return check_stage(in_force, proposal.config, status);
+                  })
+                  .map_error([](const Error& error) {
+                    return Error{.message = "nothing was applied, since " + error.message};
+                  }));
   }
   const auto is_new = [](const Difference& one) { return !one.is_selection() && one.key != format_key; };
   return format != 0 || std::ranges::any_of(proposal.differences, is_new)

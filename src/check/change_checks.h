@@ -11,4 +11,7 @@ std::vector<Difference> moved_links(const Config& in_force, const Config& propos
 /// Whether the running cluster can take the proposal. If not, the error says what to do, and what that costs.
 Result<> check_change(const Config& in_force, const Proposal& proposal, const std::filesystem::path& file);
 
+/// Whether it lets nodes come or go, or installs modules.
+bool is_of_stage(const Difference& difference);
+
 }  // namespace pluck

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "check/change_checks.h"
+#include "check/stage_checks.h"
 #include "cli/command_line.h"
 #include "cli/restart.h"
 #include "client/client.h"
@@ -57,6 +58,14 @@ void tell_of_change(const Config& before, const Proposal& proposal) {
     text += fmt::format(" The cluster's format stays {}.", format_of(before));
   }
   fmt::print(stderr, "{}\n", text);
+}
+
+void tell_of_next_steps(const Config& before, const Config& after) {
+  std::ignore = Client::connect(before).and_then(&Client::head).map([&](const Head& head) {
+    for (const std::string& step : steps_after(before, after, head.state)) {
+      fmt::print(stderr, "{}\n", step);
+    }
+  });
 }
 
 /// Supervisors start them once they have the new copy. A restart passes over those that stay silent.
@@ -154,7 +163,11 @@ Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyO
     return {};
   }
   await_new_nodes(*in_force, proposal->config);
-  return take_into_use(*in_force, file, options);
+  Result<> in_use = take_into_use(*in_force, file, options);
+  if (std::ranges::any_of(proposal->differences, is_of_stage)) {
+    tell_of_next_steps(*in_force, proposal->config);
+  }
+  return in_use;
 }
 
 void describe(CommandLine& line) {

@@ -22,7 +22,7 @@ struct HitOptions {
 };
 
 Result<HitRequest> request_of(const Config& config, const HitOptions& options) {
-  Result<RangeSet<LinkId>> links = options.links.chosen(config.detector);
+  Result<RangeSet<LinkId>> links = options.links.chosen(config);
   PLUCK_TRY(links);
   const Duration offset = config.links.clock_offset;
   HitRequest request{std::move(*links)};
@@ -77,10 +77,8 @@ Result<> follow_hits(const Config& config, const HitOptions& options) {
 }
 
 Result<> show_channels(const Config& config, const HitOptions& options) {
-  const Result<std::vector<LinkFigures>> all =
-      options.links.chosen(config.detector).and_then([&](const RangeSet<LinkId>& links) {
-        return read_channels(config, links);
-      });
+  const Result<std::vector<LinkFigures>> all = options.links.chosen(config).and_then(
+      [&](const RangeSet<LinkId>& links) { return read_channels(config, links); });
   PLUCK_TRY(all);
   Text text;
   append(text, options.json ? "" : heading_of_channels());

@@ -18,12 +18,12 @@ void add_numbers(CLI::App& command, const std::string& name, RangeSet<uint64_t>&
 }  // namespace
 
 void LinkOptions::add_to(CLI::App& command) {
-  add_numbers(command, "--links", links_, "These links, such as 70-79,133 (default all)");
+  add_numbers(command, "--links", links_, "These links, such as 70-79,133 (default all that are installed)");
   add_numbers(command, "--modules", modules_, "All links of these modules, such as 3,4");
 }
 
-Result<RangeSet<LinkId>> LinkOptions::chosen(const Geometry& detector) const {
-  return links_to_peek_at(modules_, links_, detector);
+Result<RangeSet<LinkId>> LinkOptions::chosen(const Config& config) const {
+  return links_to_peek_at(modules_, links_, config.detector, config.uninstalled);
 }
 
 }  // namespace pluck

@@ -9,7 +9,7 @@ class LinkOptions {
  public:
   void add_to(CLI::App& command);
   /// All links if neither was given.
-  Result<RangeSet<LinkId>> chosen(const Geometry& detector) const;
+  Result<RangeSet<LinkId>> chosen(const Config& config) const;
 
  private:
   RangeSet<uint64_t> links_;

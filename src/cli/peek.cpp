@@ -70,7 +70,7 @@ void print_readable(const Peek& peek, Duration clock_offset) {
 }
 
 Result<> peek(const Config& config, const PeekOptions& options) {
-  Result<RangeSet<LinkId>> links = options.links.chosen(config.detector);
+  Result<RangeSet<LinkId>> links = options.links.chosen(config);
   PLUCK_TRY(links);
   const Duration offset = config.links.clock_offset;
   PeekRequest request{.links = std::move(*links), .newest = Duration{options.newest_ns}};

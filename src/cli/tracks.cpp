@@ -57,7 +57,10 @@ Result<> print_tracks(const Config& config, const TrackOptions& options) {
   for (DetectorTime from = start; from < end; from += lead) {
     std::this_thread::sleep_for(from - lead - detector_now(config.links.clock_offset));
     for (const Track& track : tracks.starting_in(detector.samples_in({from, std::min(from + lead, end)}))) {
-      print_bulk(decision_for(track, detector, options.neighbours).dump() + "\n");
+      if (!config.uninstalled.contains(
+              detector.module_of(LinkId(track.wires.begin.value / detector.channels)))) {
+        print_bulk(decision_for(track, detector, options.neighbours).dump() + "\n");
+      }
     }
     PLUCK_TRY(flush_output());
   }

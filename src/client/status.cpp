@@ -6,6 +6,7 @@
 #include "client/single_copies.h"
 #include "format/etcd_messages.h"
 #include "log/retirement.h"
+#include "log/spares.h"
 
 namespace pluck {
 namespace {
@@ -171,6 +172,18 @@ Instant StatusPoll::settle_dispute() {
 }
 
 Instant StatusPoll::step() {
+  // An idle spare is usually switched off, and would make each round last its limit.
+  const auto is_settled = [&](const Node& node) {
+    return !is_asked(node) || has_answered(node) || (node.is_spare && !world_.is_open(peer_of(node)));
+  };
+  if (!finished_ && awaited_ > 0 && !asked_again_ && std::ranges::all_of(config_.nodes, is_settled)) {
+    ClusterStatus status;
+    find_best_trigger(status);
+    const auto is_missed = [&](const Node& node) {
+      return is_asked(node) && !has_answered(node) && !is_idle(config_, node, *log_state(status));
+    };
+    finished_ = log_state(status) != nullptr && std::ranges::none_of(config_.nodes, is_missed);
+  }
   const Instant deadline =
       std::min(heard_at_ + quiet_limit, asked_again_ ? never : started_at_ + round_limit);
   if (finished_ || (awaited_ > 0 && world_.now() < deadline)) {
@@ -246,6 +259,13 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
       if (std::ranges::count(status.trigger->state->retired, StorageId{node.index}) > 0) {
         status.retired.push_back(node.id);
       }
+    }
+  }
+  const LogState* const state = log_state(status);
+  for (const Node& node : config_.nodes) {
+    if (node.role != Role::link && node.role != Role::storage && node.role != Role::archiver &&
+        (state != nullptr ? is_idle(config_, node, *state) : node.is_spare)) {
+      status.retired.push_back(node.id);
     }
   }
   std::set<std::string_view> storing;

@@ -95,4 +95,16 @@ void mark_spares(Section& cluster, std::span<const std::string> names, Config& c
   }
 }
 
+Result<> check_format_suffices(const Config& config) {
+  if (config.format.value_or(newest_version) < 6 &&
+      (!config.uninstalled.empty() || std::ranges::any_of(config.nodes, &Node::is_spare))) {
+    return failure(
+        "cluster.spare and detector.installed need format 6, and this cluster has {}; once every host and "
+        "client "
+        "is upgraded, set `format = 6` in [cluster] too",
+        *config.format);
+  }
+  return {};
+}
+
 }  // namespace pluck

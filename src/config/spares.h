@@ -15,4 +15,7 @@ std::vector<std::string> read_spares(Section& cluster);
 /// A link node goes with its readout node, and an archiver with the last of its host's storage nodes.
 void mark_spares(Section& cluster, std::span<const std::string> names, Config& config);
 
+/// Fails if the cluster has kept an earlier format, and yet has spares or lacks modules.
+Result<> check_format_suffices(const Config& config);
+
 }  // namespace pluck

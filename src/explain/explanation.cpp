@@ -21,7 +21,11 @@ struct SelectionWords {
   const RunSettings& settings;
 
   std::string operator()(const ListedModules& /*listed*/) const { return "The decision listed them."; }
-  std::string operator()(AllModules /*all*/) const { return "The decision asked for all modules."; }
+  std::string operator()(AllModules /*all*/) const {
+    return settings.uninstalled.empty()
+               ? "The decision asked for all modules."
+               : "The decision asked for all modules, which means those that were installed.";
+  }
   std::string operator()(RandomModules random) const {
     return fmt::format(
         "A weighted random draw of {}, from the run's seed {} and the decision's key and time.", random.count,
@@ -35,8 +39,8 @@ struct SelectionWords {
     RangeSet<ModuleId> struck;
     size_t counted = 0;
     for (const Hit& hit : active.hits) {
-      if (hit.charge >= settings.selection.min_charge) {
-        const ModuleId module = settings.detector.module_of(hit.link);
+      if (const ModuleId module = settings.detector.module_of(hit.link);
+          hit.charge >= settings.selection.min_charge && !settings.uninstalled.contains(module)) {
         struck.add({module, module + 1});
         ++counted;
       }

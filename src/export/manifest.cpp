@@ -10,6 +10,7 @@
 #include "output/json.h"
 #include "output/losses_json.h"
 #include "output/shallow_json.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {
@@ -151,11 +152,14 @@ std::string configuration_json(const RunSettings& settings) {
   if (settings.waveform) {
     simulation["waveform_checksum"] = checksum_text(*settings.waveform);
   }
-  return json_text(Json{{"detector",
-                         {{"modules", detector.modules},
-                          {"links_per_module", detector.links_per_module},
-                          {"channels", detector.channels},
-                          {"sample_period_ns", detector.sample_period.count()}}},
+  Json shape{{"modules", detector.modules},
+             {"links_per_module", detector.links_per_module},
+             {"channels", detector.channels},
+             {"sample_period_ns", detector.sample_period.count()}};
+  if (!settings.uninstalled.empty()) {
+    shape["installed"] = list_ranges(detector.modules_but(settings.uninstalled));
+  }
+  return json_text(Json{{"detector", shape},
                         {"selection",
                          {{"weights", settings.selection.weights},
                           {"min_charge", settings.selection.min_charge},

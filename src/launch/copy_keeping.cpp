@@ -8,6 +8,7 @@
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
+#include "config/spares.h"
 #include "launch/process.h"
 #include "launch/stored_claims.h"
 #include "launch/stranded_data.h"
@@ -244,6 +245,7 @@ Result<> check_before_start(const Host& host, const fs::path& file) {
     // A host must come back from a crash, even if a first copy is being made for a later move.
     return check_for_data_moved_ahead(host, file, /*may_be_copied=*/true);
   }
+  PLUCK_TRY(check_format_suffices(host.config()));
   PLUCK_TRY(check_takes_no_edit_in_a_run(host, file));
   PLUCK_TRY(check_one_disk_is_meant(host));
   PLUCK_TRY(check_for_stranded_data(host, file));

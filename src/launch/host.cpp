@@ -15,6 +15,7 @@
 #include "launch/old_markers.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "log/spares.h"
 #include "note/note_file.h"
 #include "storage/mount_guard.h"
 #include "storage/shared_disk.h"
@@ -163,8 +164,12 @@ bool is_noted_retired(const Host& host, const Node& node) {
 }
 
 bool is_left_out(const Config& config, const Node& node) {
-  if (node.role == Role::link) {
-    return config.links.source == LinkSettings::Source::external;
+  if (node.role == Role::link && config.links.source == LinkSettings::Source::external) {
+    return true;
+  }
+  if (node.is_spare) {
+    const std::optional<HostNote> note = read_note(note_path(config, node.host)).value_or(std::nullopt);
+    return !note || is_idle_spare(config, node, note->excluded, note->drained);
   }
   return is_listed(config, node.host, &HostNote::drained, node) || was_left_out_by_old_marker(config, node);
 }

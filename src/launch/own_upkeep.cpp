@@ -11,6 +11,7 @@
 #include "format/configuration.h"
 #include "launch/successor.h"
 #include "net/upkeep.h"
+#include "ring/mappings.h"
 
 namespace pluck {
 namespace {
@@ -38,6 +39,7 @@ class OwnUpkeep {
     const bool is_stale = upkeep_.has_other_program || !upkeep_.changed_keys.empty();
     if (ask.ends == upkeep_.life && is_stale && !upkeep_.hindrance) {
       spdlog::info("this process is stale, and ends for `pluck restart`");
+      shed_page_tables();
       let_member_resign(config_, node_, ::getpid());
       ::_exit(exit_to_restart);
     }

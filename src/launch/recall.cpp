@@ -6,6 +6,7 @@
 
 #include "launch/errand.h"
 #include "launch/old_markers.h"
+#include "log/spares.h"
 
 namespace pluck {
 namespace {
@@ -16,7 +17,10 @@ constexpr Duration poll_interval = 1s;
 
 bool is_recalled(const Config& config, const Node& node, const TriggerStatus& status) {
   if (node.role != Role::storage) {
-    return false;
+    const bool is_run_elsewhere =
+        node.role == Role::link && config.links.source == LinkSettings::Source::external;
+    return node.is_spare && !is_run_elsewhere && status.state &&
+           !is_idle_spare(config, node, status.state->excluded, status.state->drained);
   }
   const StorageId id{node.index};
   if (!status.leading || !status.state) {
@@ -32,14 +36,26 @@ bool is_recalled(const Config& config, const Node& node, const TriggerStatus& st
 }
 
 RecallWatch::RecallWatch(const Host& host)
-    : host_(host), thread_([this](const std::stop_token& stop) { watch(stop); }) {}
+    : host_(host),
+      has_spares_(std::ranges::any_of(host.nodes(), &Node::is_spare)),
+      thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
 bool RecallWatch::is_wanted(const Node& node) const {
+  if (is_dismissed(node)) {
+    return false;
+  }
   if (!is_left_out(host_.config(), node)) {
     return true;
   }
   const std::scoped_lock lock(mutex_);
   return word_ && is_recalled(host_.config(), node, *word_);
+}
+
+bool RecallWatch::is_dismissed(const Node& node) const {
+  const std::scoped_lock lock(mutex_);
+  return node.role != Role::link && word_ && word_->leading && word_->state &&
+         word_->state->dumps.open.empty() &&
+         is_idle_spare(host_.config(), node, word_->state->excluded, word_->state->drained);
 }
 
 void RecallWatch::watch(const std::stop_token& stop) {
@@ -51,7 +67,7 @@ void RecallWatch::watch(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   for (bool has_markers = true; !stop.stop_requested();) {
     has_markers = has_markers && std::ranges::any_of(config.nodes, is_marked);
-    const bool is_needed = has_markers || std::ranges::any_of(host_.nodes(), is_out);
+    const bool is_needed = has_markers || has_spares_ || std::ranges::any_of(host_.nodes(), is_out);
     if (is_needed) {
       ask(stop);
     }

@@ -10,6 +10,7 @@
 #include "client/handover_request.h"
 #include "client/lockout.h"
 #include "client/restart_order.h"
+#include "client/restart_waves.h"
 #include "client/single_copies.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
@@ -59,7 +60,7 @@ class Restart {
       RestartStep step = next_restart_step(config_, status_, stale);
       if (step.node != nullptr && step.successor == nullptr) {
         if (takes_its_turn(*step.node)) {
-          PLUCK_TRY(replace(*step.node));
+          PLUCK_TRY(replace(wave_of(config_, status_, stale, *step.node, count_replaced(step.node->role))));
           waits_since = now();
           deadline = now() + options_.limit;
         }
@@ -161,43 +162,69 @@ class Restart {
            });
   }
 
-  Result<> replace(const Node& node) {
-    if (++restarts_[node.id] > most_restarts_each) {
-      return failure("{} stays stale although it was restarted; see its log on host {}", node.name,
-                     node.host);
-    }
-    const Resident before = residents_.at(node.id);
+  size_t count_replaced(Role role) const {
+    return std::ranges::count_if(lives_,
+                                 [&](const auto& entry) { return config_.node(entry.first).role == role; });
+  }
+
+  Result<> replace(const std::vector<const Node*>& wave) {
     const Instant began = now();
-    PLUCK_TRY(census_.end(node, before));
-    std::optional<Instant> failing_since;
-    for (;; std::this_thread::sleep_for(short_pause)) {
-      const Residents found = census_.take([&](const Node& other) { return other.id == node.id; });
-      const Resident* const after = found.empty() ? nullptr : &found.begin()->second;
-      if (after != nullptr && after->life == before.life && !before.pid) {
-        return {};  // It has found that it is no longer stale, or could not come back.
+    std::map<NodeId, std::optional<Instant>> awaited;  // With the time since which each fails.
+    for (const Node* node : wave) {
+      if (++restarts_[node->id] > most_restarts_each) {
+        return failure("{} stays stale although it was restarted; see its log on host {}", node->name,
+                       node->host);
       }
-      // A drained node is not started again.
-      if (after != nullptr ? after->life != before.life && is_back(node) : is_drained(status_, node)) {
-        ++count_;
-        lives_[node.id] = after != nullptr ? after->life : 0;
-        if (after != nullptr && options_.on_restart) {
-          options_.on_restart(node, after->version, now() - began);
-        }
+      PLUCK_TRY(census_.end(*node, residents_.at(node->id)));
+      awaited[node->id];
+    }
+    const auto is_awaited = [&](const Node& node) { return awaited.contains(node.id); };
+    for (;; std::this_thread::sleep_for(short_pause)) {
+      const Residents found = census_.take(is_awaited);
+      const Result<ClusterStatus> status =
+          client_.poll(StatusDetail::brief, [&](const Node& node) { return found.contains(node.id); });
+      std::erase_if(awaited, [&](const auto& entry) {
+        return is_done(config_.node(entry.first), found, status, began);
+      });
+      if (awaited.empty()) {
         return {};
       }
-      const std::string error = after == nullptr ? last_error_of(config_, node) : "";
-      failing_since = error.empty() ? failing_since : failing_since.value_or(now());
-      if (now() >= began + options_.limit || (!error.empty() && now() >= *failing_since + failing_limit)) {
-        return halt_at(node, after != nullptr ? "is not ready" : "does not answer", error);
+      for (auto& [id, failing_since] : awaited) {
+        const std::string error = found.contains(id) ? "" : last_error_of(config_, config_.node(id));
+        failing_since = error.empty() ? failing_since : failing_since.value_or(now());
+        if (now() >= began + options_.limit || (!error.empty() && now() >= *failing_since + failing_limit)) {
+          return halt_at(config_.node(id), found.contains(id) ? "is not ready" : "does not answer", error);
+        }
       }
     }
   }
 
+  /// Takes note of a node that is back.
+  bool is_done(const Node& node, const Residents& found, const Result<ClusterStatus>& status, Instant began) {
+    const Resident& before = residents_.at(node.id);
+    const Resident* const after = found.contains(node.id) ? &found.at(node.id) : nullptr;
+    if (after != nullptr && after->life == before.life) {
+      return !before.pid;  // It has found that it is no longer stale, or could not come back.
+    }
+    if (after != nullptr ? !status || !is_back(node, *status) : !stays_out(node)) {
+      return false;
+    }
+    ++count_;
+    lives_[node.id] = after != nullptr ? after->life : 0;
+    if (after != nullptr && options_.on_restart) {
+      options_.on_restart(node, after->version, now() - began);
+    }
+    return true;
+  }
+
+  /// Neither a drained node nor an idle spare is started again.
+  bool stays_out(const Node& node) const {
+    return is_drained(status_, node) || (node.is_spare && status_.is_retired(node.id));
+  }
+
   /// One that was not ready before, as for a dead link, need only answer.
-  bool is_back(const Node& node) const {
-    const Result<ClusterStatus> status =
-        client_.poll(StatusDetail::brief, [&](const Node& other) { return other.id == node.id; });
-    const std::optional<Report> report = status ? status->reports.at(node.id.value) : std::nullopt;
+  bool is_back(const Node& node, const ClusterStatus& status) const {
+    const std::optional<Report>& report = status.reports.at(node.id.value);
     return report && (report->ready || !status_.reports.at(node.id.value)->ready);
   }
 

@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "client/spare_storage.h"
+#include "core/wording.h"
 #include "format/etcd_messages.h"
 #include "launch/errand.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration etcd_patience = 5s;
 /// A doubt from before the word stands until the next search has ended.
 constexpr Duration stale_doubt_lifetime = 3s;
+constexpr size_t max_named = 6;
 
 Result<> go_on_without(const Config& config, StorageId storage) {
   const auto one_leads = [](const auto& answers) {
@@ -133,6 +135,37 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
   return (*client)->command(SetRetired{StorageId{node.index}, false});
+}
+
+Result<std::vector<std::string>> retire_spares(const Config& config) {
+  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+  PLUCK_TRY(status);
+  std::vector<const Node*> due;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (node.is_spare && !status->is_retired(node.id)) {
+      due.push_back(&node);
+    }
+  }
+  // Copies lie on two nodes, so giving up two at once may give up records.
+  std::vector<std::string_view> absent;
+  for (const Node* node : due) {
+    if (is_absent(*status, *node)) {
+      absent.push_back(node->name);
+    }
+  }
+  if (absent.size() > 1) {
+    return failure(
+        "{} have been in service and are out, so they may have both copies of some records. Run `pluck up "
+        "--detach` on their hosts, and "
+        "repeat this to drain them. If they are gone for good, retire each by its name",
+        some_of(absent, max_named));
+  }
+  std::vector<std::string> names;
+  for (const Node* node : due) {
+    PLUCK_TRY(retire_node(config, *node));
+    names.push_back(node->name);
+  }
+  return names;
 }
 
 }  // namespace pluck

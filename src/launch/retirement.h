@@ -13,4 +13,8 @@ Result<> retire_node(const Config& config, const Node& node);
 /// Has the cluster use the node again, whatever its disk holds. The nodes in service must commit that.
 Result<> reinstate_node(const Config& config, const Node& node);
 
+/// Retires the spare storage nodes that the log still has in service, and names them. Those that run are
+/// drained.
+Result<std::vector<std::string>> retire_spares(const Config& config);
+
 }  // namespace pluck

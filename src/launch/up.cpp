@@ -52,6 +52,10 @@ Result<> make_folder(const std::filesystem::path& folder) {
 }
 
 Result<> check_node(const Config& config, const Node& node) {
+  if (node.is_spare && is_left_out(config, node)) {
+    spdlog::info("{} is spare and left out; take it out of cluster.spare, and run `pluck apply`", node.name);
+    return {};
+  }
   if (node.role != Role::link && is_left_out(config, node)) {
     spdlog::info("{0} is retired and left out; `pluck reinstate {0}` brings it back", node.name);
     return {};
@@ -104,7 +108,9 @@ Result<> prepare(const Host& host) {
 }
 
 bool is_not_needed(const Config& config, const Node& node, const ClusterStatus& status) {
-  if (status.is_retired(node.id) && (!pid_of(config, node) || is_drained(status, node))) {
+  // One that only waits for its modules to be installed is started like any other.
+  const bool is_early = !node.is_spare && (node.role == Role::readout || node.role == Role::finder);
+  if (status.is_retired(node.id) && !is_early && (!pid_of(config, node) || is_drained(status, node))) {
     return true;
   }
   return is_left_out(config, node) && !(status.trigger && is_recalled(config, node, *status.trigger));

@@ -12,6 +12,37 @@ namespace {
 /// The year 2250. It leaves room to add lengths of time to any valid window without overflow.
 constexpr DetectorTime last_time = detector_time(8'836'000'000'000'000'000);
 
+/// Those of the modules that are not installed are 0.
+std::vector<uint32_t> weights_of(const RunSettings& settings) {
+  std::vector<uint32_t> weights = settings.selection.weights;
+  for (const auto [begin, end] : settings.uninstalled.ranges) {
+    std::fill(weights.begin() + begin.value, weights.begin() + end.value, 0);
+  }
+  return weights;
+}
+
+bool counts(const Hit& hit, const RunSettings& settings) {
+  return hit.charge >= settings.selection.min_charge &&
+         (settings.uninstalled.empty() ||
+          !settings.uninstalled.contains(settings.detector.module_of(hit.link)));
+}
+
+uint32_t count_installed(const RunSettings& settings) {
+  return settings.detector.modules - length_of(settings.uninstalled);
+}
+
+/// In the order in which they are taken.
+ModuleList next_in_turn(uint32_t count, const Geometry& detector, uint32_t cursor,
+                        const ModuleSet& uninstalled) {
+  ModuleList modules;
+  for (uint32_t step = 0; step < detector.modules && modules.size() < count; ++step) {
+    if (const ModuleId module{(cursor + step) % detector.modules}; !uninstalled.contains(module)) {
+      modules.push_back(module);
+    }
+  }
+  return modules;
+}
+
 struct SelectorCheck {
   const RunSettings& settings;
   uint32_t total = settings.detector.modules;
@@ -23,14 +54,19 @@ struct SelectorCheck {
     if (const ModuleId last = std::ranges::max(listed.modules); last.value >= total) {
       return bad_input("modules: there is no module {}; the last is {}", last, total - 1);
     }
+    for (size_t i = 0; !settings.uninstalled.empty() && i < listed.modules.size(); ++i) {
+      if (settings.uninstalled.contains(listed.modules[i])) {
+        return bad_input("modules: module {} is not installed in this run", listed.modules[i]);
+      }
+    }
     return {};
   }
 
   Result<> operator()(AllModules /*all*/) const { return {}; }
 
   Result<> operator()(SequentialModules sequential) const {
-    if (sequential.count == 0 || sequential.count > total) {
-      return bad_input("sequential.count: must be from 1 to {}", total);
+    if (sequential.count == 0 || sequential.count > count_installed(settings)) {
+      return bad_input("sequential.count: must be from 1 to {}", count_installed(settings));
     }
     return {};
   }
@@ -39,11 +75,11 @@ struct SelectorCheck {
     const std::span<const uint32_t> weights = settings.selection.weights;
     const auto has_weight = [](uint32_t weight) { return weight > 0; };
     uint32_t lacking = random.count;
-    for (auto next = weights.begin(); lacking > 0 && next != weights.end(); ++next) {
-      lacking -= has_weight(*next) ? 1 : 0;
+    for (ModuleId next; lacking > 0 && next.value < weights.size(); ++next) {
+      lacking -= has_weight(weights[next.value]) && !settings.uninstalled.contains(next) ? 1 : 0;
     }
     if (random.count == 0 || lacking > 0) {
-      const auto drawable = std::ranges::count_if(weights, has_weight);
+      const auto drawable = std::ranges::count_if(weights_of(settings), has_weight);
       return bad_input("random.count: must be from 1 to {}, the number of modules with a weight", drawable);
     }
     return {};
@@ -59,10 +95,12 @@ struct SelectorCheck {
         return bad_input("activity.hits: there is no link {}; the last is {}", hit.link,
                          settings.detector.links() - 1);
       }
-      is_struck = is_struck || hit.charge >= settings.selection.min_charge;
+      is_struck = is_struck || counts(hit, settings);
     }
     if (!is_struck) {
-      return bad_input("activity.hits: no hit has a charge of {} or more", settings.selection.min_charge);
+      return bad_input("activity.hits: no hit {}has a charge of {} or more",
+                       settings.uninstalled.empty() ? "" : "on an installed module ",
+                       settings.selection.min_charge);
     }
     return {};
   }
@@ -79,18 +117,16 @@ struct Selection {
   ModuleList operator()(const ListedModules& listed) const { return sorted_once_each(listed.modules); }
 
   ModuleList operator()(AllModules /*all*/) const {
-    ModuleList modules(total);
-    std::iota(modules.begin(), modules.end(), ModuleId{0});
-    return modules;
+    return sequential_modules(count_installed(settings), settings.detector, 0, settings.uninstalled);
   }
 
   ModuleList operator()(SequentialModules sequential) const {
-    return sequential_modules(sequential.count, settings.detector, cursor);
+    return sequential_modules(sequential.count, settings.detector, cursor, settings.uninstalled);
   }
 
   /// Draws without replacement: each draw picks a point in the weight that is left.
   ModuleList operator()(RandomModules random) const {
-    Urn& urn = kept_urn ? *kept_urn : kept_urn.emplace(settings.selection.weights);
+    Urn& urn = kept_urn ? *kept_urn : kept_urn.emplace(weights_of(settings));
     const auto time = static_cast<uint64_t>(nanoseconds(decision.t));
     const auto name = static_cast<uint64_t>(checksum(std::as_bytes(std::span(decision.key))));
     ModuleList modules;
@@ -111,8 +147,7 @@ struct Selection {
     absl::InlinedVector<uint64_t, 16> words(total / word_bits + 1);
     for (const Hit& hit : active.hits) {
       const uint32_t module = settings.detector.module_of(hit.link).value;
-      const uint64_t counts = hit.charge >= settings.selection.min_charge ? 1 : 0;
-      words[module / word_bits] |= counts << (module % word_bits);
+      words[module / word_bits] |= uint64_t{counts(hit, settings) ? 1U : 0U} << (module % word_bits);
     }
     ModuleList struck;
     for (uint32_t word = 0; word < words.size(); ++word) {
@@ -129,7 +164,9 @@ struct Selection {
     for (const ModuleId centre : struck) {
       next = std::max(next, centre.value - std::min(centre.value, reach));
       for (; next < total && next <= centre.value + reach; ++next) {
-        modules.emplace_back(next);
+        if (!settings.uninstalled.contains(ModuleId{next})) {
+          modules.emplace_back(next);
+        }
       }
     }
     return modules;
@@ -175,7 +212,11 @@ Result<ModuleList> ModuleSelection::of(const Decision& decision, uint32_t cursor
   return std::visit(Selection{settings_, decision, cursor, urn_}, decision.selector);
 }
 
-ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor) {
+ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor,
+                              const ModuleSet& uninstalled) {
+  if (!uninstalled.empty()) {
+    return sorted_once_each(next_in_turn(count, detector, cursor, uninstalled));
+  }
   cursor %= detector.modules;
   const uint32_t wrapped = std::max(cursor + count, detector.modules) - detector.modules;
   ModuleList modules(count);
@@ -184,8 +225,15 @@ ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t
   return modules;
 }
 
-uint32_t cursor_after(const Selector& selector, const Geometry& detector, uint32_t cursor) {
+uint32_t cursor_after(const Selector& selector, const Geometry& detector, uint32_t cursor,
+                      const ModuleSet& uninstalled) {
   const auto* sequential = std::get_if<SequentialModules>(&selector);
+  if (sequential != nullptr && !uninstalled.empty()) {
+    for (const ModuleId taken : next_in_turn(sequential->count, detector, cursor, uninstalled)) {
+      cursor = (taken.value + 1) % detector.modules;
+    }
+    return cursor;
+  }
   return sequential != nullptr ? (cursor + sequential->count) % detector.modules : cursor;
 }
 

@@ -33,10 +33,13 @@ inline Result<ModuleList> select_modules(const Decision& decision, const RunSett
   return ModuleSelection(settings).of(decision, cursor);
 }
 
-/// Between runs the cursor may be that of a larger detector.
-ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor);
+/// The next installed ones, from the module `cursor` on. Between runs the cursor may be that of a larger
+/// detector.
+ModuleList sequential_modules(uint32_t count, const Geometry& detector, uint32_t cursor,
+                              const ModuleSet& uninstalled = {});
 
 /// The sequential cursor once a decision with this selector is accepted.
-uint32_t cursor_after(const Selector& selector, const Geometry& detector, uint32_t cursor);
+uint32_t cursor_after(const Selector& selector, const Geometry& detector, uint32_t cursor,
+                      const ModuleSet& uninstalled = {});
 
 }  // namespace pluck

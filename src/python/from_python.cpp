@@ -230,16 +230,17 @@ RangeSet<uint64_t> places_from(const py::handle& values, const char* field, cons
 }
 
 /// An empty list names no link, while None for both names all.
-RangeSet<LinkId> chosen_links(py::handle given_links, py::handle given_modules, const Geometry& detector) {
+RangeSet<LinkId> chosen_links(py::handle given_links, py::handle given_modules, const Config& config) {
   const RangeSet<uint64_t> links = places_from(given_links, "links", "a link");
   const RangeSet<uint64_t> modules = places_from(given_modules, "modules", "a module");
   const bool names_any =
       !links.empty() || !modules.empty() || (given_links.is_none() && given_modules.is_none());
-  return names_any ? or_raise(links_to_peek_at(modules, links, detector)) : RangeSet<LinkId>();
+  return names_any ? or_raise(links_to_peek_at(modules, links, config.detector, config.uninstalled))
+                   : RangeSet<LinkId>();
 }
 
 PeekRequest peek_from(const py::tuple& region, const Config& config) {
-  PeekRequest request{chosen_links(region[3], region[4], config.detector)};
+  PeekRequest request{chosen_links(region[3], region[4], config)};
   const Duration before{integer_from<int64_t>(region[1], "before")};
   const Duration after{integer_from<int64_t>(region[2], "after")};
   if (before < 0ns || after < 0ns) {
@@ -278,7 +279,7 @@ std::vector<PeekRequest> peeks_from(const py::list& regions, const Config& confi
 HitRequest hit_request_from(const py::handle& links, const py::handle& modules, const py::handle& begin,
                             const py::handle& end, const Config& config) {
   const ClockOffset offset = [&] { return config.links.clock_offset; };
-  return {chosen_links(links, modules, config.detector),
+  return {chosen_links(links, modules, config),
           begin.is_none() ? std::nullopt : std::optional(moment_from(begin, "begin", offset)),
           end.is_none() ? std::nullopt : std::optional(moment_from(end, "end", offset))};
 }

@@ -5,6 +5,21 @@
 #include "log/selection.h"
 
 namespace pluck {
+namespace {
+
+/// Its ranges ascend within the detector, and leave a module over.
+bool is_part_of(const ModuleSet& some, const Geometry& detector) {
+  ModuleId from;
+  for (const Range<ModuleId> range : some.ranges) {
+    if (range.empty() || range.begin < from) {
+      return false;
+    }
+    from = range.end;
+  }
+  return from.value <= detector.modules && length_of(some) < detector.modules;
+}
+
+}  // namespace
 
 bool is_possible(const RunSettings& settings) {
   const Geometry& detector = settings.detector;
@@ -13,7 +28,7 @@ bool is_possible(const RunSettings& settings) {
          module_channels <= max_module_frame_bytes / frame_samples / sizeof(uint16_t) &&
          detector.sample_period > 0ns && detector.sample_period <= max_sample_period &&
          settings.selection.weights.size() == detector.modules &&
-         settings.tracks_hz <= Tracks::max_hz(detector);
+         is_part_of(settings.uninstalled, detector) && settings.tracks_hz <= Tracks::max_hz(detector);
 }
 
 bool is_possible(const Accepted& accepted, const Geometry& detector) {

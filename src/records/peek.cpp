@@ -39,7 +39,7 @@ Result<uint64_t> PeekRequest::checked_bytes(const Geometry& detector) const {
 }
 
 Result<RangeSet<LinkId>> links_to_peek_at(const RangeSet<uint64_t>& modules, const RangeSet<uint64_t>& links,
-                                          const Geometry& detector) {
+                                          const Geometry& detector, const ModuleSet& uninstalled) {
   RangeSet<LinkId> all;
   for (const Range<uint64_t> range : modules.ranges) {
     if (range.end > detector.modules) {
@@ -53,10 +53,7 @@ Result<RangeSet<LinkId>> links_to_peek_at(const RangeSet<uint64_t>& modules, con
     }
     all.add({LinkId(range.begin), LinkId(range.end)});
   }
-  if (all.empty()) {
-    all.add({LinkId{}, LinkId{detector.links()}});
-  }
-  return all;
+  return all.empty() ? detector.links_of(detector.modules_but(uninstalled)) : all;
 }
 
 uint64_t Peek::offset_of(LinkId link) const {

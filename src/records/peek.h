@@ -24,9 +24,9 @@ struct PeekRequest {
 };
 
 /// All the links of these modules, and these links. It fails if the detector lacks one. With none of either,
-/// it gives all links.
+/// it gives those of the installed modules.
 Result<RangeSet<LinkId>> links_to_peek_at(const RangeSet<uint64_t>& modules, const RangeSet<uint64_t>& links,
-                                          const Geometry& detector);
+                                          const Geometry& detector, const ModuleSet& uninstalled);
 
 struct Peek {
   Geometry detector;

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "core/private_folder.h"
+#include "ring/mappings.h"
 #include "ring/stored_keep.h"
 
 namespace pluck {
@@ -259,6 +260,7 @@ Result<> SharedFile::map(uint64_t size, bool may_write) {
     return system_failure("map", path_);
   }
   memory_ = {static_cast<std::byte*>(address), size};
+  note_mapping(memory_);
   return {};
 }
 
@@ -298,6 +300,7 @@ Result<> SharedFile::reserve_first(uint64_t bytes) const {
 
 SharedFile::~SharedFile() {
   if (!memory_.empty()) {
+    forget_mapping(memory_);
     ::munmap(memory_.data(), memory_.size());
   }
   if (descriptor_ >= 0) {
@@ -407,6 +410,7 @@ bool SharedFile::is_shared() const {
 
 void SharedFile::release() {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
+  forget_mapping(memory_);
   PLUCK_CHECK(::mmap(memory_.data(), memory_.size(), PROT_READ | PROT_WRITE, flags, -1, 0) == memory_.data());
   ::close(std::exchange(descriptor_, -1));
   drop_holds();

@@ -29,7 +29,7 @@ ModuleList Replay::next(const Accepted& accepted) {
                             fmt::join(accepted.modules, ","), fmt::join(*modules, ",")));
   }
   last_number_ = number;
-  cursor_ = cursor_after(selector, settings_.detector, cursor_);
+  cursor_ = cursor_after(selector, settings_.detector, cursor_, settings_.uninstalled);
   return std::move(modules).value_or(ModuleList{});
 }
 

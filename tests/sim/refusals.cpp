@@ -139,13 +139,21 @@ bool RefusalChecker::is_justified(const Attempt& attempt) const {
            ledger_.was_ever(life_of(attempt),
                             [&](const LoggedPage& page) { return page.header.state.phase == phase; });
   };
+  const auto lacks_its_modules = [&](const LoggedPage& page) {
+    const ModuleSet& uninstalled = page.header.state.uninstalled;
+    return !uninstalled.empty() &&
+           !select_modules(
+               decision,
+               {.detector = config_.detector, .selection = config_.selection, .uninstalled = uninstalled}, 0);
+  };
   const TimeRange window = decision.window();
   const DetectorTime sent = loop_.clock() - (loop_.elapsed() - attempt.sent_at);
   const LoggedTrigger* logged = ledger_.find(decision);
   switch (*attempt.refusal) {
     case RefusalReason::invalid:
-      return window.end >
-             sent + (decision.dump ? max_dump_lead : max_lead) - clock_error(attempt, &HostClock::lag);
+      return ledger_.was_ever(life_of(attempt), lacks_its_modules) ||
+             window.end >
+                 sent + (decision.dump ? max_dump_lead : max_lead) - clock_error(attempt, &HostClock::lag);
     case RefusalReason::conflict:
       return logged != nullptr && !are_same(logged->accepted.decision, decision);
     case RefusalReason::no_run:

@@ -6,6 +6,7 @@
 #include "log/reserve.h"
 #include "log/retirement.h"
 #include "log/selection.h"
+#include "log/spares.h"
 #include "log/volumes.h"
 #include "trigger/commit/late_witnesses.h"
 #include "trigger/commit/logged_arrears.h"
@@ -95,6 +96,13 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
     if (!office.head) {
       state_.retired = state_.drained = committed_state_.retired = committed_state_.drained =
           bequest->retired;
+    }
+  }
+  for (const StorageId spare :
+       office.head ? new_spares(context.config, head.state) : std::vector<StorageId>{}) {
+    for (LogState* state : {&state_, &committed_state_}) {
+      state->retired.push_back(spare);
+      state->drained.push_back(spare);
     }
   }
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
@@ -208,10 +216,10 @@ PageNumber LogWriter::append(const Rows& batch, BatchDecisions decisions) {
 
 PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
   const Bytes encoded = Bytes::copy_of(candidate.encoded);
-  const uint32_t cursor_then =
-      candidate.sequential > 0
-          ? cursor_after(SequentialModules{candidate.sequential}, context_.config.detector, state_.cursor)
-          : state_.cursor;
+  const uint32_t cursor_then = candidate.sequential > 0
+                                   ? cursor_after(SequentialModules{candidate.sequential},
+                                                  context_.config.detector, state_.cursor, state_.uninstalled)
+                                   : state_.cursor;
   return append_accepted({batch_of_one({.id = trigger,
                                         .modules = candidate.modules,
                                         .window = candidate.window,

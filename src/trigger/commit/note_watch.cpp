@@ -145,7 +145,8 @@ void NoteWatch::seek() {
 
 std::vector<std::string_view> NoteWatch::unheard(const std::vector<StorageId>& out_of_service) const {
   const auto is_out = [&](const Node* node) {
-    return node->role == Role::storage && std::ranges::count(out_of_service, StorageId{node->index}) > 0;
+    return node->role == Role::storage ? std::ranges::count(out_of_service, StorageId{node->index}) > 0
+                                       : node->is_spare;
   };
   std::vector<std::string_view> names;
   for (const Host& host : hosts_) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/parse.h"
+#include "log/installed.h"
 
 namespace pluck {
 namespace {
@@ -17,7 +18,8 @@ bool fits(const SelectionSettings& selection, const Geometry& detector) {
 
 ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes)
     : own_(own), log_(log), in_force_(configured_by(own)) {
-  if (ledger.header.number == PageNumber{}) {
+  const bool is_new_log = ledger.header.number == PageNumber{};
+  if (is_new_log) {
     log_.change_state().version = format_of(own);
   }
   if (!proposes && ledger.configured && ledger.configured->shape == in_force_.shape) {
@@ -32,7 +34,33 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
     keep_text_at_run_start(*ledger.configured);
   }
   raise_format();
+  if (proposes || is_new_log || (ledger.configured && ledger.configured->shape != in_force_.shape)) {
+    take_installed(ledger);
+  }
   restate();
+}
+
+ModuleSet ConfigurationLog::uninstalled_by(const Configured& configured) const {
+  return uninstalled_in(configured.source.text, own_.detector).value_or(log_.state().uninstalled);
+}
+
+ModuleSet ConfigurationLog::next_uninstalled() const {
+  return uninstalled_by(in_force_) & log_.state().uninstalled;
+}
+
+void ConfigurationLog::take_installed(const Ledger& ledger) {
+  const LogState& state = log_.state();
+  const ModuleSet uninstalled = uninstalled_by(in_force_);
+  const bool is_at_rest =
+      state.phase == RunPhase::stopped && state.draining.empty() && state.dumps.open.empty();
+  // The runs of another detector end, and get no more samples.
+  const bool is_other_detector =
+      ledger.settings.detector.modules > 0 && ledger.settings.detector != own_.detector;
+  if (state.version >= format_with_installed && (is_at_rest || is_other_detector)) {
+    set_uninstalled(log_.change_state(), own_.detector, uninstalled);
+  } else if (!(uninstalled - state.uninstalled).empty()) {
+    spdlog::warn("no module is taken out of detector.installed, since that needs format 6 and no open run");
+  }
 }
 
 KnownConfiguration ConfigurationLog::known() const {
@@ -53,6 +81,7 @@ Result<> ConfigurationLog::apply(const Reconfigure& command) {
   if (command.next.shape != in_force_.shape || !fits(command.next.selection, own_.detector)) {
     return failure("this change needs a restart");
   }
+  PLUCK_TRY(check_only_grows(uninstalled_by(command.next), uninstalled_by(in_force_), log_.state()));
   spdlog::info("an operator has applied a new configuration");
   keep_text_at_run_start(std::exchange(in_force_, command.next));
   in_force_.is_applied = true;
@@ -78,6 +107,7 @@ void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {
 
 void ConfigurationLog::begin_run() {
   in_force_.replaced_text.reset();
+  set_uninstalled(log_.change_state(), own_.detector, next_uninstalled());
   restate();
 }
 

@@ -18,6 +18,8 @@ class ConfigurationLog {
   /// False while an operator's change is not committed. Neither it nor what it replaces may be told of then.
   bool is_settled() const { return log_.has_reached({.page = applied_in_}); }
   KnownConfiguration known() const;
+  /// What the next run leaves out: no module that the log has installed, whatever the file says (C8).
+  ModuleSet next_uninstalled() const;
 
   Result<> apply(const Reconfigure& command);
   /// Logs it again, so that a takeover needs no earlier page.
@@ -28,6 +30,9 @@ class ConfigurationLog {
  private:
   /// Only a configuration that is taken into force does that, and nothing lowers it (C4).
   void raise_format();
+  ModuleSet uninstalled_by(const Configured& configured) const;
+  /// For the first leader after `pluck down`, the only one that may take modules away.
+  void take_installed(const Ledger& ledger);
   void keep_text_at_run_start(const Configured& earlier);
 
   const Config& own_;

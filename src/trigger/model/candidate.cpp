@@ -29,7 +29,8 @@ void examine(const Decision& decision, ModuleSelection& selection, const Config&
   } else if (const auto* sequential = std::get_if<SequentialModules>(&decision.selector)) {
     row.sequential = sequential->count;
   } else {
-    row.takes_all = std::holds_alternative<AllModules>(decision.selector);
+    row.takes_all =
+        std::holds_alternative<AllModules>(decision.selector) && modules->size() == config.detector.modules;
     row.modules = std::move(*modules);
   }
 }

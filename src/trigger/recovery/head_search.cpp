@@ -5,6 +5,7 @@
 
 #include "log/reserve.h"
 #include "log/retirement.h"
+#include "log/spares.h"
 #include "trigger/recovery/end_verdict.h"
 
 namespace pluck {
@@ -24,6 +25,14 @@ std::optional<LabelledBlob> newest_page(const Surveys& surveys) {
     }
   }
   return newest;
+}
+
+/// A page that names a node comes before any that goes to it. With no page, any witness means doubt.
+std::vector<StorageId> unused_spares(const Config& config, const Evidence& evidence) {
+  if (evidence.newest) {
+    return new_spares(config, evidence.newest->header.state);
+  }
+  return evidence.witnesses.empty() ? spare_storage(config) : std::vector<StorageId>{};
 }
 
 }  // namespace
@@ -50,6 +59,7 @@ HeadSearch::HeadSearch(const TriggerContext& context, const Terms& terms, Salvag
 std::vector<StorageId> HeadSearch::out_of_service(const std::set<StorageId>& gone) const {
   std::vector<StorageId> nodes = retired_nodes(evidence_);
   nodes.insert(nodes.end(), gone.begin(), gone.end());
+  std::ranges::copy(unused_spares(context_.config, evidence_), std::back_inserter(nodes));
   return nodes;
 }
 
@@ -84,7 +94,7 @@ std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) cons
 /// Where only etcd is new, data taking waits. Each commit was on two nodes, so if at most one has restarted,
 /// another remembers it, and no note can know more.
 bool HeadSearch::is_booting() const {
-  const std::vector<StorageId> retired = retired_nodes(evidence_);
+  const std::vector<StorageId> retired = out_of_service({});
   const auto may_have_forgotten = [&](StorageId node) {
     return !running_on_.contains(node) && std::ranges::count(retired, node) == 0;
   };
@@ -187,6 +197,14 @@ void HeadSearch::conclude(const Result<LogSide>& side) {
   if (side) {
     verdict_ = reach_verdict(evidence_, *side, EraId{context_.world.random()},
                              unreadable_files(evidence_.surveys, context_.notes));
+    if (const std::vector<StorageId> spares = unused_spares(context_.config, evidence_); !spares.empty()) {
+      NextEra& next = verdict_->next;
+      next.retired.insert(next.retired.end(), spares.begin(), spares.end());
+      if (!has_page()) {
+        next.bequest = next.bequest.value_or(Bequest{});
+        next.bequest->retired = next.retired;
+      }
+    }
     return;
   }
   const bool can_choose = !adoption_ && choice().kind == SalvageChoice::Kind::newest;

@@ -47,8 +47,9 @@ TriggerId Numbering::add(TriggerRow& row, ByteView encoded, uint32_t sequential)
   const uint32_t before = decisions_.cursor_after = cursor();
   ModuleList in_turn;
   if (sequential > 0) {
-    row.modules = in_turn = sequential_modules(sequential, detector_, before);
-    decisions_.cursor_after = cursor_after(SequentialModules{sequential}, detector_, before);
+    row.modules = in_turn = sequential_modules(sequential, detector_, before, log_.uninstalled);
+    decisions_.cursor_after =
+        cursor_after(SequentialModules{sequential}, detector_, before, log_.uninstalled);
   }
   const TriggerId id = row.id = next();
   row.ripe_at = hooks_.ripe_at(row);

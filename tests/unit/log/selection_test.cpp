@@ -1,6 +1,7 @@
 #include "log/selection.h"
 
 #include <Random123/philox.h>
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -21,6 +22,26 @@ std::vector<uint32_t> chosen(const Selector& selector, int64_t t = 1, uint32_t c
     numbers.push_back(module.value);
   }
   return numbers;
+}
+
+TEST(Selection, SeesOnlyTheInstalledModules) {
+  RunSettings staged = settings;
+  staged.uninstalled = {{{ModuleId{1}, ModuleId{3}}, {ModuleId{5}, ModuleId{6}}}};
+  const auto of = [&](const Selector& selector, uint32_t cursor = 0) {
+    const Result<ModuleList> modules = select_modules({.selector = selector}, staged, cursor);
+    return modules ? fmt::to_string(fmt::join(*modules, ",")) : modules.error().message;
+  };
+  EXPECT_EQ(of(AllModules{}), "0,3,4");
+  EXPECT_EQ(of(RandomModules{2}), "0,4");
+  EXPECT_THAT(of(RandomModules{3}), StartsWith("random.count: must be from 1 to 2"));
+  EXPECT_EQ(of(SequentialModules{2}, 4), "0,4");
+  EXPECT_EQ(cursor_after(SequentialModules{2}, staged.detector, 0, staged.uninstalled), 4);
+  EXPECT_THAT(of(SequentialModules{4}), StartsWith("sequential.count: must be from 1 to 3"));
+  EXPECT_EQ(of(ListedModules{{ModuleId{0}, ModuleId{2}}}), "modules: module 2 is not installed in this run");
+  const Hit on_module_1{.link = LinkId{10}, .charge = 100};
+  EXPECT_EQ(of(ActiveModules{{on_module_1, {.link = LinkId{30}, .charge = 100}}, 1}), "3,4");
+  EXPECT_THAT(of(ActiveModules{{on_module_1}, 1}),
+              StartsWith("activity.hits: no hit on an installed module"));
 }
 
 TEST(Selection, SequentialWrapsRound) {

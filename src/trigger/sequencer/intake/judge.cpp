@@ -264,7 +264,8 @@ void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) 
 
 void Judge::select_in_turn(Candidate& candidate) const {
   if (candidate.sequential > 0) {
-    candidate.modules = sequential_modules(candidate.sequential, config_.detector, numbering_.cursor());
+    candidate.modules = sequential_modules(candidate.sequential, config_.detector, numbering_.cursor(),
+                                           log_.state().uninstalled);
   }
 }
 
