@@ -1,5 +1,7 @@
 #include "blob/blob_reader.h"
 
+#include "blob/third_node.h"
+
 namespace pluck {
 namespace {
 
@@ -31,9 +33,11 @@ BlobReader::Attempt::State BlobReader::Search::state(StorageId node) const {
   return others.empty() ? Attempt::State::unasked : others[node.value].state;
 }
 
-BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
+BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings,
+                       std::vector<StorageId> own_host)
     : world_(world),
       view_(view),
+      own_host_(std::move(own_host)),
       patience_(settings.patience),
       yields_(settings.yields_to_writes),
       recent_(settings.remembered_bytes),
@@ -135,12 +139,22 @@ bool BlobReader::passes_over(const Search& search, StorageId node) const {
          view_.silence(node) >= hopeless_silence_at_hand || keeps_others_waiting;
 }
 
+/// Packs go to control nodes only if no others take them.
+bool BlobReader::prefers_second_copy(const Search& search) const {
+  const BlobRef& ref = search.ref;
+  return search.read && ref.size > most_early_bytes() && view_.is_control(ref.first_copy) &&
+         view_.is_control(ref.second_copy) && std::ranges::count(own_host_, ref.first_copy) == 0;
+}
+
 absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) const {
   absl::InlinedVector<StorageId, 2> nodes;
   for (const StorageId node : {search.ref.first_copy, search.ref.second_copy}) {
     if (node.value < view_.size() && std::ranges::count(nodes, node) == 0) {
       nodes.push_back(node);
     }
+  }
+  if (nodes.size() == 2 && prefers_second_copy(search)) {
+    std::swap(nodes[0], nodes[1]);
   }
   const auto cost = [&](StorageId node) {
     const bool unasked = search.state(node) != Attempt::State::asked;

@@ -17,6 +17,9 @@ namespace pluck {
 /// Searches the storage nodes for good copies: first the two that a blob's name gives, then all.
 /// A named node that is merely late is waited for a little longer, since the others seldom have the blob.
 ///
+/// A large page's first copy shares the leader's port, so the second is asked for first, unless the first is
+/// on the reader's own host.
+///
 /// One node's "I don't have it" proves nothing, so a search ends empty only when every node has said so or
 /// has been silent for long, and only the former makes the blob lost. Bytes are returned only if they pass
 /// the caller's test.
@@ -26,7 +29,8 @@ namespace pluck {
 /// can lack it later only by restarting, which closes its connection and so voids the round.
 class BlobReader {
  public:
-  BlobReader(World& world, StorageView& view, ReadSettings settings);
+  /// `own_host` has the storage nodes beside a trigger node.
+  BlobReader(World& world, StorageView& view, ReadSettings settings, std::vector<StorageId> own_host = {});
 
   void get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCallback done);
   /// `at_hand` is as in BlobStore::find_copies_at_hand.
@@ -82,6 +86,7 @@ class BlobReader {
   bool is_slow(StorageId node) const;
   bool has_waited_in_vain(const Search& search, StorageId node) const;
   bool passes_over(const Search& search, StorageId node) const;
+  bool prefers_second_copy(const Search& search) const;
   /// The named nodes, the more promising one first.
   absl::InlinedVector<StorageId, 2> named_nodes(const Search& search) const;
   /// Asks the node if it is time to, and says whether a good copy can be expected from it soon.
@@ -99,6 +104,7 @@ class BlobReader {
 
   World& world_;
   StorageView& view_;
+  std::vector<StorageId> own_host_;
   Duration patience_;
   bool yields_;
   RecentBlobs recent_;

@@ -17,9 +17,9 @@ class RemoteBlobStore final : public BlobStore {
                   std::optional<PartnerOrder> partners, std::vector<StorageId> beside_leader = {})
       : world_(world),
         view_(world, config, std::move(partners), reading.dials_on_demand),
-        writer_(world, view_, std::move(beside_leader)),
+        writer_(world, view_, beside_leader),
         holders_(world, view_, [this](StorageId node) { writer_.on_doubt(node); }),
-        reader_(world, view_, reading),
+        reader_(world, view_, reading, std::move(beside_leader)),
         inquiries_(world, view_) {}
 
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }

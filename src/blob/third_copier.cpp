@@ -1,7 +1,6 @@
 #include "blob/third_copier.h"
 
 #include "blob/third_node.h"
-#include "core/limit.h"
 #include "format/page_relay_messages.h"
 
 namespace pluck {
@@ -12,8 +11,6 @@ constexpr uint64_t window_bytes = 16U << 20;
 /// What a page counts for beside its bytes, which bounds the number of small ones.
 constexpr uint64_t overhead_bytes = 16U << 10;
 constexpr Duration longest_silence = 1s;
-/// Half a millisecond at 1 Gbit/s.
-constexpr Limit most_early_bytes{"bytes of a page whose third copy leaves at once", 64U << 10};
 /// A detour takes a round trip more, which is not worth it for a short burst.
 constexpr size_t least_large_in_a_row = 8;
 constexpr Duration rest_after_failed_detour = 10s;

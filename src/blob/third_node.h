@@ -4,9 +4,13 @@
 #include <optional>
 #include <span>
 
+#include "core/limit.h"
 #include "format/storage_messages.h"
 
 namespace pluck {
+
+/// Half a millisecond at 1 Gbit/s. Larger pages spare the leader's port where they can.
+inline constexpr Limit most_early_bytes{"bytes of a page whose third copy leaves at once", 64U << 10};
 
 /// Whether `node` may join `first` and `second` in holding a page. It must be in a third failure domain,
 /// unless the nodes in service have no third.

@@ -268,6 +268,60 @@ TEST_F(Placement, EachOfAStreamOfLargePagesPassesTheLeadersPortOnce) {
   EXPECT_EQ(storage.total("stored_blobs"), 3 * 70);
 }
 
+class LargePages : public Placement {
+ protected:
+  static constexpr size_t size = 100U << 10;
+
+  LargePages() {
+    become(1);
+    spacing = 7ms;
+    write(20, page_at(1, 1), size);
+    storage.loop.run_for(100ms);
+  }
+  void become(uint32_t trigger) {
+    const Node& self = storage.config.nodes_of(Role::trigger)[trigger];
+    SimWorld& life = storage.network.start(self.id);
+    storage.client =
+        std::make_unique<StorageClient>(life, make_leaders_blob_store(life, storage.config, self));
+    storage.loop.run_for(1s);
+  }
+  const std::string& host_of(uint32_t trigger) const {
+    return storage.config.nodes_of(Role::trigger)[trigger].host;
+  }
+  /// The hosts that send the last page when it is read.
+  std::vector<std::string> senders() {
+    std::vector<std::string> found;
+    storage.network.tap = [&](NodeId from, NodeId /*to*/, std::vector<Message>& messages) {
+      if (messages.front().kind == BlobFound::kind && messages.front().payload.size() == size) {
+        found.push_back(storage.config.node(from).host);
+      }
+    };
+    EXPECT_TRUE(storage.reads_back(storage.blobs.back()));
+    storage.network.tap = nullptr;
+    return found;
+  }
+};
+
+TEST_F(LargePages, OnlyTheLeaderReadsThemOnItsHost) {
+  const std::string& second =
+      storage.config.node(storage.id(storage.blobs.back().ref->second_copy.value)).host;
+  ASSERT_NE(second, host_of(1));
+  EXPECT_EQ(senders(), std::vector{host_of(1)});
+  for (const uint32_t standby : {0, 2}) {
+    become(standby);
+    EXPECT_EQ(senders(), std::vector{second});
+  }
+  storage.client = storage.new_client();
+  storage.loop.run_for(1s);
+  EXPECT_EQ(senders(), std::vector{second});
+}
+
+TEST_F(LargePages, TheLeadersHostServesThemIfTheOtherIsDown) {
+  become(0);
+  storage.world(storage.blobs.back().ref->second_copy.value).crash();
+  EXPECT_EQ(senders(), std::vector{host_of(1)});
+}
+
 TEST_F(Placement, FurtherNodesStandInUntilThePartnersAreBack) {
   partners.insert(0);
   for (const uint32_t node : partners) {
