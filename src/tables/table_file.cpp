@@ -50,6 +50,29 @@ std::vector<uint8_t> deflated(std::span<std::byte> plain) {
   return packed;
 }
 
+/// The inner loop has a fixed length, which is what lets compilers vectorise it at -O2.
+template <class Cell>
+void shuffle(std::span<const std::byte> cells, std::span<std::byte> planes) {
+  constexpr size_t block = 32;
+  const size_t count = cells.size() / sizeof(Cell);
+  for (size_t first = 0; first < count; first += block) {
+    const size_t some = std::min(block, count - first);
+    std::array<Cell, block> values{};
+    std::memcpy(values.data(), &cells[first * sizeof(Cell)], some * sizeof(Cell));
+    for (size_t plane = 0; plane < sizeof(Cell); ++plane) {
+      std::array<uint8_t, block> bytes;
+      for (size_t cell = 0; cell < block; ++cell) {
+        bytes[cell] = static_cast<uint8_t>(values[cell] >> (CHAR_BIT * plane));
+      }
+      if (some == block) {
+        std::memcpy(&planes[plane * count + first], bytes.data(), block);
+      } else {
+        std::memcpy(&planes[plane * count + first], bytes.data(), some);
+      }
+    }
+  }
+}
+
 using Sizes = std::array<hsize_t, 2>;
 
 /// A list has a width of 1. Nothing if it has more dimensions than a grid.
@@ -67,29 +90,35 @@ TableFile::Column::Column(TableFile& file, std::string path, CellType type, std:
       type_(type),
       width_(width),
       chunk_cells_(std::max<size_t>(1, chunk_bytes / type.bytes / row_cells()) * row_cells()),
-      planes_(chunk_cells_ * type.bytes) {}
+      cells_(chunk_cells_ * type.bytes) {}
 
-void TableFile::Column::add_bytes(ByteView cell) {
-  std::byte* place = planes_.data() + open_cells_;
-  const size_t stride = chunk_cells_;
-  for (size_t plane = 0; plane < cell.size(); ++plane) {
-    place[plane * stride] = cell[plane];
+std::vector<std::byte> TableFile::Column::shuffled() const {
+  std::vector<std::byte> planes(cells_.size());
+  if (type_.bytes == sizeof(uint64_t)) {
+    shuffle<uint64_t>(cells_, planes);
+  } else if (type_.bytes == sizeof(uint32_t)) {
+    shuffle<uint32_t>(cells_, planes);
+  } else if (type_.bytes == sizeof(uint16_t)) {
+    shuffle<uint16_t>(cells_, planes);
+  } else {
+    const size_t bytes = type_.bytes;
+    const size_t count = chunk_cells_;
+    for (size_t plane = 0; plane < widest_; ++plane) {
+      const std::byte* const from = &cells_[plane];
+      std::byte* const to = &planes[plane * count];
+      for (size_t cell = 0; cell < count; ++cell) {
+        to[cell] = from[cell * bytes];
+      }
+    }
   }
-  if (++open_cells_ == chunk_cells_) {
-    file_->end_chunk(*this);
-  }
+  return planes;
 }
 
 void TableFile::Column::add_rows(std::span<const uint16_t> cells) {
   PLUCK_CHECK(width_ && cells.size() % *width_ == 0);
   while (!cells.empty()) {
     const size_t count = std::min(cells.size(), chunk_cells_ - open_cells_);
-    std::byte* low = planes_.data() + open_cells_;
-    std::byte* high = low + chunk_cells_;
-    for (size_t cell = 0; cell < count; ++cell) {
-      low[cell] = static_cast<std::byte>(cells[cell]);
-      high[cell] = static_cast<std::byte>(cells[cell] >> CHAR_BIT);
-    }
+    std::memcpy(&cells_[open_cells_ * sizeof(uint16_t)], cells.data(), count * sizeof(uint16_t));
     cells = cells.subspan(count);
     open_cells_ += count;
     if (open_cells_ == chunk_cells_) {
@@ -192,7 +221,8 @@ void TableFile::end_chunk(Column& column) {
   } else if (status_) {
     expect(has_chunk(column, {first, column.written_rows_}), "column " + column.path_);
   }
-  std::ranges::fill(column.planes_, std::byte{0});
+  std::ranges::fill(column.cells_, std::byte{0});
+  column.widest_ = 0;
 }
 
 void TableFile::write_chunk(Column& column, Range<uint64_t> rows) {
@@ -202,7 +232,8 @@ void TableFile::write_chunk(Column& column, Range<uint64_t> rows) {
   const Sizes first{rows.begin, 0};
   const Sizes extent{rows.end, column.row_cells()};
   if (status_ && !rows.empty() && checked(H5Dset_extent(column.dataset_, extent.data())) >= 0) {
-    const std::vector<uint8_t> packed = deflated(column.planes_);
+    std::vector<std::byte> planes = column.shuffled();
+    const std::vector<uint8_t> packed = deflated(planes);
     checked(H5Dwrite_chunk(column.dataset_, H5P_DEFAULT, 0, first.data(), packed.size(), packed.data()));
   }
 }
@@ -232,13 +263,7 @@ bool TableFile::has_chunk(Column& column, Range<uint64_t> rows) const {
                found.data()) < 0)) {
     return false;
   }
-  std::byte differences{};
-  for (size_t plane = 0; plane < bytes; ++plane) {
-    for (size_t cell = 0; cell < cells; ++cell) {
-      differences |= found[cell * bytes + plane] ^ column.planes_[plane * column.chunk_cells_ + cell];
-    }
-  }
-  return differences == std::byte{};
+  return cells == 0 || std::memcmp(found.data(), column.cells_.data(), found.size()) == 0;
 }
 
 Result<> TableFile::close() {

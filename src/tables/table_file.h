@@ -5,6 +5,7 @@
 // one chunk in memory, however long it grows.
 #pragma once
 
+#include <cstring>
 #include <deque>
 #include <filesystem>
 #include <functional>
@@ -39,12 +40,15 @@ class TableFile {
     template <std::integral Cell>
     void add(Cell value) {
       PLUCK_CHECK(type_.kind != CellType::Kind::text && sizeof value == type_.bytes);
-      add_bytes(std::as_bytes(std::span(&value, 1)));
+      std::memcpy(&cells_[open_cells_ * sizeof value], &value, sizeof value);
+      end_cell(sizeof value);
     }
     /// It must fit a cell, and is padded with NULs.
     void add(std::string_view text) {
       PLUCK_CHECK(type_.kind == CellType::Kind::text && text.size() <= type_.bytes);
-      add_bytes(std::as_bytes(std::span(text)));
+      std::copy_n(reinterpret_cast<const std::byte*>(text.data()), text.size(),
+                  &cells_[open_cells_ * type_.bytes]);
+      end_cell(text.size());
     }
     /// Whole rows of a grid.
     void add_rows(std::span<const uint16_t> cells);
@@ -53,14 +57,22 @@ class TableFile {
     friend TableFile;
     Column(TableFile& file, std::string path, CellType type, std::optional<size_t> width);
     size_t row_cells() const { return width_.value_or(1); }
-    void add_bytes(ByteView cell);
+    void end_cell(size_t bytes) {
+      widest_ = std::max(widest_, bytes);
+      if (++open_cells_ == chunk_cells_) {
+        file_->end_chunk(*this);
+      }
+    }
+    /// The open chunk: each cell's first byte, then each second.
+    std::vector<std::byte> shuffled() const;
 
     TableFile* file_;
     std::string path_;
     CellType type_;
     std::optional<size_t> width_;
     size_t chunk_cells_;
-    std::vector<std::byte> planes_;  ///< The open chunk, shuffled: each cell's first byte, then each second.
+    std::vector<std::byte> cells_;  ///< The open chunk.
+    size_t widest_ = 0;             ///< Further bytes of its cells are 0.
     size_t open_cells_ = 0;
     uint64_t written_rows_ = 0;
     int64_t dataset_ = -1;
