@@ -58,12 +58,13 @@ void VolumeKeeper::cut_if_due() {
       open_first_volume(log_.change_state(), clock_.now());
       page_bytes_at_cut_ = log_.sealed_bytes();
     }
-  } else if (is_time_to_cut({.age = std::chrono::abs(clock_.now() - open->opened_at),
-                             .longest = context_.config.archive.volume_length,
-                             .bytes = open->bytes,
-                             .has_triggers = state.counts.accepted >= open->triggers.begin,
-                             .room = room_for(*open),
-                             .waiting = state.volumes.waiting.size()}) &&
+  } else if (is_time_to_cut(
+                 {.age = std::chrono::abs(clock_.now() - open->opened_at),
+                  .longest = context_.config.archive.volume_length,
+                  .bytes = open->bytes,
+                  .triggers = Range<uint64_t>{open->triggers.begin, state.counts.accepted + 1}.size(),
+                  .room = room_for(*open),
+                  .waiting = state.volumes.waiting.size()}) &&
              log_.can_commit()) {
     const DetectorTime now = clock_.now();
     cut_volume(log_.change_state(), log_.draft_page(), now);
