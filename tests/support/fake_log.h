@@ -145,7 +145,7 @@ class FakeLog {
                      .run_page = PageNumber{1},
                      .first_page = first_page,
                      .dumps = dumps};
-    head = blobs.add(Bytes::join(std::array{encode(header_, header_.format), encode(body, newest_version)}));
+    head = blobs.add(Bytes::join(std::array{encode(header_, header_.format), encode(body, header_.format)}));
     blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
 
