@@ -266,7 +266,7 @@ void PartnerWatch::add_lacking(Compare& question) {
   lacking_from_ = ids.empty() ? BlobId{} : name_after(ids.back()).value_or(BlobId{});
 }
 
-Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
+Instant PartnerWatch::step(const std::function<Compare()>& opening) {
   const Instant now = world_.now();
   if (asked_ && now - asked_at_ > redial_silence) {
     asked_at_ = now;
@@ -276,7 +276,7 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
   if (asked_ || !(round_is_due || has_urgent_work()) || !world_.is_open(peer_)) {
     return round_is_due ? never : next_round();
   }
-  Compare& question = asked_.emplace(Compare{self()});
+  Compare& question = asked_.emplace(opening());
   question.has_shown_all =
       verified_ && pairing_.lacking.empty() && pairing_.draining.empty() ? incarnation_ : std::nullopt;
   question.is_settled_without = terms_;

@@ -75,8 +75,8 @@ class PartnerWatch {
   using OnSought = absl::FunctionRef<void(const BlobId&, bool has_it)>;
   /// False if the answer makes no sense.
   bool on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page, OnSought on_sought);
-  /// `self` says who is asking.
-  Instant step(const std::function<StoragePeer()>& self);
+  /// `opening` gives what the questions to all partners have in common.
+  Instant step(const std::function<Compare()>& opening);
 
  private:
   void get_up();

@@ -13,6 +13,8 @@ constexpr Duration replace_after = 30s;
 constexpr Duration pass_over_after = 2s;
 /// After a start, the time in which partners from before it make themselves known.
 constexpr Duration settling_time = 2s;
+/// After a start, the longest wait for the partners' word on what the node had passed on.
+constexpr Duration longest_recall = 10s;
 constexpr Duration leader_memory = replace_after / 2;
 constexpr Duration move_interval = 100ms;
 /// How many of the nodes that this one shares no blob with are greeted at once.
@@ -88,6 +90,7 @@ void Repair::review_domains() {
     return;
   }
   domains_without_ = orders_.current().retired;
+  passed_on_.note_retirements();
   domains_ = failure_domains(config_, orders_.current());
   neighbours_.clear();
   rack_mates_.clear();
@@ -272,15 +275,38 @@ uint64_t Repair::covered_partners() {
   });
 }
 
-RangeSet<StorageId> Repair::covered() {
-  RangeSet<StorageId> nodes;
-  const uint64_t incarnation = self().incarnation;
+/// A word from before a retirement says nothing of the blobs that it shared with the retired node.
+bool Repair::has_vouched(StorageId node) {
+  const PartnerWatch& partner = partners_.at(node);
+  return !is_lost(node) && partner.vouches_for == self().incarnation &&
+         partner.is_settled_without == orders_.current().retired;
+}
+
+void Repair::review_passed_on() {
+  const auto has_had_its_say = [this](StorageId node) { return is_out(node) || passed_on_.has_asked(node); };
+  if (passed_on_.is_recalling() && (world_.now() >= started_ + longest_recall ||
+                                    std::ranges::all_of(partners_ | std::views::keys, has_had_its_say))) {
+    passed_on_.end_recall();
+  }
+  const bool has_made_all_copies = copies_to_make() == 0;
   for (const auto& [node, partner] : partners_) {
-    // A word from before a retirement says nothing of the blobs that it shared with the retired node.
-    const bool has_vouched = !is_lost(node) && partner.vouches_for == incarnation &&
-                             partner.is_settled_without == orders_.current().retired;
+    const Pairing& pairing = inventory_.pairing(node);
+    if (pairing.blobs.empty() && has_made_all_copies && has_vouched(node)) {
+      passed_on_.add(node);
+    } else if (!pairing.blobs.empty() && (partner.is_verified() || !pairing.fresh.empty())) {
+      // After a start it also seems to share those that have found other partners, until these say so.
+      passed_on_.remove(node);
+    }
+  }
+}
+
+RangeSet<StorageId> Repair::covered() {
+  review_domains();
+  RangeSet<StorageId> nodes;
+  for (const auto& [node, partner] : partners_) {
+    const bool is_vouched = has_vouched(node) || (passed_on_.has(node) && !is_lost(node));
     const bool is_counted = partner.silence() > Duration::zero() || inventory_.pairing(node).blobs.empty();
-    if (orders_.current().is_retired(node) || (has_vouched && is_counted)) {
+    if (orders_.current().is_retired(node) || (is_vouched && is_counted)) {
       nodes.add({node, node + 1});
     }
   }
@@ -299,8 +325,17 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
   partners_.at(asker).note_incarnation(question.from.incarnation);
   partners_.at(asker).vouches_for = question.has_shown_all;
   partners_.at(asker).is_settled_without = question.is_settled_without;
+  review_domains();
+  if (!has_vouched(asker)) {
+    passed_on_.remove(asker);
+  }
+  if (question.has_passed_on && question.is_settled_without == orders_.current().retired) {
+    passed_on_.remember(asker, *question.has_passed_on);
+  }
 
   Compared answer{.from = self(), .takes_blobs = takes_blobs, .takes_last_copies = takes_last_copies};
+  // Only a node that shares blobs with the asker has kept hearing from it.
+  answer.had_passed_on = inventory_.pairing(asker).blobs.empty() ? std::nullopt : passed_on_.said_by(asker);
   for (uint32_t place = 0; place < question.digests.size(); ++place) {
     const InventoryDigest& digest = question.digests[place];
     if (digest != digest_of(inventory_.pairing(asker).blobs, digest.first, digest.last, max_digest_blobs)) {
@@ -327,6 +362,9 @@ bool Repair::on_message(Peer peer, const Message& message) {
       sensible = partners_.at(node).on_compared(body, std::bind_front(&Repair::is_last_copy_of_a_page, this),
                                                 std::bind_front(&RackSpread::on_answer, &spread_, node));
       drain_.take_over(node);
+      if (body.from && partners_.at(node).is_settled_without == orders_.current().retired) {
+        passed_on_.recall(node, body.had_passed_on);
+      }
     }
   };
   return dispatch<Compared, PutDone>(message, handle) && sensible;
@@ -353,13 +391,15 @@ Instant Repair::step(DiskLoad load) {
     find_new_partners();
     drain_.review(nodes_.size(), orders_.current().is_retired(inventory_.self()), world_.now());
     tend_partners();
+    review_passed_on();
     review_forecast();
   }
   Instant next = std::min(has_unjudged_blobs() ? world_.now() : next_move_, restore());
   drain_dumps();
   next = std::min(next, drain_.next_due(world_.now()));
   for (PartnerWatch* partner : awake_) {
-    next = std::min(next, partner->step([this] { return self(); }));
+    next = std::min(
+        next, partner->step([this] { return Compare{.from = self(), .has_passed_on = passed_on_.word()}; }));
   }
   return next;
 }

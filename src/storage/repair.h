@@ -9,6 +9,7 @@
 #include "storage/orders_keeper.h"
 #include "storage/pace.h"
 #include "storage/partner_watch.h"
+#include "storage/passed_on.h"
 #include "storage/rack_spread.h"
 
 namespace pluck {
@@ -92,6 +93,9 @@ class Repair {
   bool is_welcome(const BlobId& id, StorageId node) const;
   /// Whether every blob has a partner that counts, if it answers.
   bool is_settled();
+  /// Whether it had all that the node expected of it, and has lost nothing since.
+  bool has_vouched(StorageId node);
+  void review_passed_on();
   void review_domains();
   bool has_unjudged_blobs();
   void judge_neighbours();
@@ -136,6 +140,7 @@ class Repair {
   Instant led_at_ = started_;
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
+  PassedOn passed_on_{inventory_.size() > 0};
   std::vector<PartnerWatch*> awake_;  ///< As of the last tend_partners().
   StorageId last_turn_;
   uint64_t announced_losses_ = 0;

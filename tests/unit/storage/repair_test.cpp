@@ -86,6 +86,56 @@ TEST(SingleCopyBlobs, CoversADestroyedNodeUnlessItsPartnerMayHaveLostSomething) 
   EXPECT_EQ(storage.metric(1, "covered_partners"), 0);
 }
 
+/// Node 3 is the one that dies.
+class BesideADeadNode : public testing::Test {
+ protected:
+  void lose_it() {
+    storage_.put_many(200);
+    storage_.loop.run_for(2s);
+    storage_.world(3).power_off();
+    storage_.loop.run_for(3s);
+    ASSERT_GT(storage_.single_copies(), 0);
+  }
+  void await_repair() {
+    expect_repaired(storage_, 40s, 3);
+    storage_.loop.run_for(6s);
+  }
+  bool answers_for_it_after_a_restart(uint32_t node) {
+    storage_.restart(node);
+    storage_.loop.run_for(12s);
+    return storage_.report(node).covered.contains(StorageId{3});
+  }
+
+  SimulatedStorage storage_{"abcd"};
+};
+
+TEST_F(BesideADeadNode, EachNodeInTurnMayRestartOnceAllIsCopiedAgain) {
+  lose_it();
+  await_repair();
+  for (const uint32_t node : {0, 1, 2, 0}) {
+    EXPECT_TRUE(answers_for_it_after_a_restart(node)) << node;
+  }
+  await_repair();
+}
+
+TEST_F(BesideADeadNode, OneThatRestartsBeforeTheRepairCannotAnswerForIt) {
+  lose_it();
+  EXPECT_FALSE(answers_for_it_after_a_restart(0));
+  await_repair();
+  EXPECT_FALSE(answers_for_it_after_a_restart(0));
+}
+
+TEST_F(BesideADeadNode, AnEarlierRepairSaysNothingOfWhatItHasTakenSince) {
+  lose_it();
+  await_repair();
+  storage_.start(3);
+  storage_.loop.run_for(10s);
+  storage_.put_many(200);
+  storage_.loop.run_for(6s);
+  lose_it();
+  EXPECT_FALSE(answers_for_it_after_a_restart(0));
+}
+
 TEST(Repair, RefillsAWipedNodeAndNeverShowsAStaleZero) {
   SimulatedStorage storage;
   storage.put_many(3000, 50);
