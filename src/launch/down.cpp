@@ -172,6 +172,7 @@ class Shutdown {
     const FrozenReadouts frozen(running_);
     PLUCK_TRY(frozen.await());
     PLUCK_TRY(check_claims());
+    PLUCK_TRY(wind_down_.check_exclusions());
     return end_once();
   }
 

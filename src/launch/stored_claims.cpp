@@ -57,21 +57,31 @@ Result<std::vector<fs::path>> hold_files(const fs::path& folder, std::span<const
   return files;
 }
 
-bool is_needed(const Keep& keep, SavedThrough saved) {
+bool is_needed(const Keep& keep, const SavedThrough& saved) {
   return keep.epoch >= saved.epoch && keep.through > saved.trigger && claims_samples(keep);
 }
 
-Result<> check_files(const Config& config, uint32_t readout, SavedThrough saved,
+/// The leader claims a module on all of its nodes, whatever is excluded.
+void drop_excluded(Keep& keep, const Config& config, uint32_t readout, const RangeSet<LinkId>& excluded) {
+  const std::vector<ModuleId> served = modules_served_by(config, readout, excluded);
+  std::erase_if(keep.claims,
+                [&](const ModuleRanges& claim) { return !std::ranges::binary_search(served, claim.module); });
+}
+
+Result<> check_files(const Config& config, uint32_t readout, const SavedThrough& saved,
                      std::span<const fs::path> files) {
   std::optional<HoldLayout> layout;
   if (readout < config.nodes_of(Role::readout).size()) {
     layout.emplace(config, RingLayout(config, readout));
   }
   for (const fs::path& path : files) {
-    const Result<std::optional<Keep>> keep = read_stored_keep(path, layout ? &*layout : nullptr);
+    Result<std::optional<Keep>> keep = read_stored_keep(path, layout ? &*layout : nullptr);
     PLUCK_TRY(keep);
     if (!*keep) {
       return failure("the claims of readout-{} cannot be read with this configuration", readout);
+    }
+    if (layout && !saved.excluded.empty()) {
+      drop_excluded(**keep, config, readout, saved.excluded);
     }
     if (is_needed(**keep, saved)) {
       return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
@@ -87,6 +97,17 @@ Result<> check_files(const Config& config, uint32_t readout, SavedThrough saved,
 
 }  // namespace
 
+std::vector<ModuleId> modules_served_by(const Config& config, uint32_t readout,
+                                        const RangeSet<LinkId>& excluded) {
+  std::set<ModuleId> modules;
+  for (const LinkId link : config.links_of_readout(readout)) {
+    if (!excluded.contains(link)) {
+      modules.insert(config.detector.module_of(link));
+    }
+  }
+  return {modules.begin(), modules.end()};
+}
+
 std::vector<uint32_t> readouts_in_memory(const Config& config) {
   std::set<uint32_t> readouts;
   for (const Node& node : config.nodes_of(Role::readout)) {
@@ -100,7 +121,7 @@ std::vector<uint32_t> readouts_in_memory(const Config& config) {
   return {readouts.begin(), readouts.end()};
 }
 
-Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough saved,
+Result<> check_unclaimed(const Config& config, uint32_t readout, const SavedThrough& saved,
                          std::span<const pid_t> users) {
   // A failure counts only if the files have stayed the same. Another host's `down` may free them.
   for (;;) {

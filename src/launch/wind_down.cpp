@@ -19,20 +19,15 @@ constexpr Duration leader_limit = 6s;
 /// leader has ended.
 constexpr Duration release_time = 100ms;
 
-std::vector<ModuleId> modules_of(const Host& host) {
-  const Config& config = host.config();
-  std::vector<ModuleId> modules;
-  ModuleId module;
-  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
-    const auto is_here = [&](const LinkRun& run) {
-      return config.nodes_of(Role::readout)[run.readout].host == host.name();
-    };
-    if (std::ranges::any_of(runs, is_here)) {
-      modules.push_back(module);
+std::vector<ModuleId> modules_of(const Host& host, const RangeSet<LinkId>& excluded) {
+  std::set<ModuleId> modules;
+  for (const Node& node : host.config().nodes_of(Role::readout)) {
+    if (node.host == host.name()) {
+      std::ranges::copy(modules_served_by(host.config(), node.index, excluded),
+                        std::inserter(modules, modules.end()));
     }
-    ++module;
   }
-  return modules;
+  return {modules.begin(), modules.end()};
 }
 
 /// Nothing unless a leader has unsaved triggers.
@@ -55,8 +50,8 @@ Duration rest_of_dumps(const Head& head) {
   return std::min(rest, max_dump_lead);
 }
 
-SavedThrough all_accepted_by(const Head& head) {
-  return {head.place.epoch, trigger_id(head.state.run, head.state.counts.accepted)};
+SavedThrough all_accepted_by(const Head& head, const RangeSet<LinkId>& excluded) {
+  return {head.place.epoch, trigger_id(head.state.run, head.state.counts.accepted), excluded};
 }
 
 }  // namespace
@@ -64,10 +59,7 @@ SavedThrough all_accepted_by(const Head& head) {
 class WindDown::Request final : public Machine {
  public:
   Request(std::unique_ptr<SocketWorld> world, const Host& host, bool stop_run)
-      : world_(std::move(world)),
-        session_(*world_, host.config()),
-        modules_(modules_of(host)),
-        stop_run_(stop_run) {}
+      : world_(std::move(world)), session_(*world_, host.config()), host_(host), stop_run_(stop_run) {}
 
   /// Fails at the deadline, or sooner if there is no leader. The next call then goes on waiting.
   Result<> await(Instant deadline) {
@@ -110,6 +102,7 @@ class WindDown::Request final : public Machine {
 
  private:
   void ask() {
+    saved_.excluded = {};
     session_.ask_head([this](const Head& head) {
       if (const Duration rest = rest_of_dumps(head); rest > 0ns) {
         dumps_end_ = world_->now() + rest;
@@ -127,14 +120,17 @@ class WindDown::Request final : public Machine {
 
   /// Also after a stop, since anybody may start the next run.
   void depart(const Head& before) {
-    session_.command(Depart{modules_}, [this, before](const Result<>& departed) {
+    // A stopped run loses nothing by closed modules.
+    const RangeSet<LinkId> excluded =
+        stop_run_ || host_.is_whole_cluster() ? RangeSet<LinkId>() : before.state.excluded;
+    session_.command(Depart{modules_of(host_, excluded)}, [this, before, excluded](const Result<>& departed) {
       if (!departed) {
         ask();
         return;
       }
-      saved_ = all_accepted_by(before);
+      saved_ = all_accepted_by(before, excluded);
       session_.ask_head([this](const Head& after) {
-        saved_ = Unfinished(after.state).needs_rings() ? saved_ : all_accepted_by(after);
+        saved_ = Unfinished(after.state).needs_rings() ? saved_ : all_accepted_by(after, saved_.excluded);
         draining_ = describe_draining(after.state);
         is_asking_ = false;
       });
@@ -143,7 +139,7 @@ class WindDown::Request final : public Machine {
 
   std::unique_ptr<SocketWorld> world_;
   Session session_;
-  std::vector<ModuleId> modules_;
+  const Host& host_;
   bool stop_run_;
   bool is_asking_ = false;
   SavedThrough saved_;
@@ -158,6 +154,19 @@ WindDown::~WindDown() = default;
 
 SavedThrough WindDown::saved() const {
   return request_ ? request_->saved() : SavedThrough{};
+}
+
+Result<> WindDown::check_exclusions() const {
+  const RangeSet<LinkId> excluded = saved().excluded;
+  if (modules_of(host_, excluded) == modules_of(host_, {})) {
+    return {};
+  }
+  const Result<Head> head = Client::connect(host_.config(), leader_limit).and_then([](const auto& client) {
+    return client->head();
+  });
+  PLUCK_TRY(head);
+  return (excluded - head->state.excluded).empty() ? Result<>()
+                                                   : failure("some links were included again meanwhile");
 }
 
 Instant WindDown::dumps_end() const {

@@ -24,6 +24,9 @@ class WindDown {
   /// Why the last await() got no answer, if it got none.
   const std::optional<Error>& silence() const { return silence_; }
   SavedThrough saved() const;
+  /// The modules of excluded links stay open. So once the readout nodes can promise nothing more, this must
+  /// show that none of those links has been included again.
+  Result<> check_exclusions() const;
   /// When the windows end of the dumps that it has heard of.
   Instant dumps_end() const;
   /// As describe_draining() puts it.

@@ -8,7 +8,7 @@ from checker.detector import MS, SECOND
 from harness import processes
 from harness.client import decision, window
 from harness.command_path import CommandPath
-from harness.layout import THREE_SERVERS
+from harness.layout import THREE_SERVERS, striped_hosts
 from harness.waiting import PATIENCE_S, eventually, now
 
 
@@ -120,3 +120,19 @@ def test_claims_that_a_dead_node_has_left_for_saved_triggers_do_not_hold_down_up
     file.write_bytes(claimed)  # As if it had died before it heard of the record.
     cluster.down()
     assert not file.exists()
+
+
+def test_a_host_whose_links_are_excluded_goes_down_while_its_modules_take_triggers(running):
+    cluster = running(hosts=striped_hosts(2), settings={"cluster.layout": "striped"})
+    links = range(1, cluster.layout.detector.links, 2)
+    cluster.pluck("exclude", *(word for link in links for word in ("--link", link)))
+    client = cluster.client()
+    down = cluster.spawn("down", "--keep-run", "--host", "data1")
+    count = 0
+    while down.poll() is None:
+        count += 1
+        client.feed(window(f"k{count}", now(), now() + 200 * MS, send=0))
+        eventually(lambda: len(client.heard("accepted", "refused")) >= count, "an answer", every=0.01)
+    assert down.returncode == 0
+    client.finish()
+    assert not [each for each in client.heard("refused") if "going down" in each["detail"]]
