@@ -74,6 +74,21 @@ Result<> retire(const Config& config, const Node& node, bool confirmed) {
   return {};
 }
 
+/// Etcd goes first, since no storage node can be retired without it.
+Result<> retire_all(const Config& config, const std::vector<std::string>& names, bool confirmed) {
+  std::vector<const Node*> nodes;
+  for (const std::string& name : names) {
+    const Result<const Node*> node = find_retirable(config, name);
+    PLUCK_TRY(node);
+    nodes.push_back(*node);
+  }
+  std::ranges::stable_partition(nodes, [](const Node* node) { return node->role == Role::etcd; });
+  for (const Node* node : nodes) {
+    PLUCK_TRY(retire(config, *node, confirmed));
+  }
+  return {};
+}
+
 Result<> reinstate(const Config& config, const Node& node) {
   PLUCK_TRY(reinstate_node(config, node));
   enter_if_etcd(
@@ -86,13 +101,10 @@ Result<> reinstate(const Config& config, const Node& node) {
 void describe(CommandLine& line) {
   auto name = std::make_shared<std::string>();
   auto confirmed = std::make_shared<bool>();
-  CLI::App& retiring =
-      line.add("retire", "Declare a storage or etcd node gone for good", [=](const Config& config) {
-        return find_retirable(config, *name).and_then([&](const Node* node) {
-          return retire(config, *node, *confirmed);
-        });
-      });
-  retiring.add_option("name", *name, "Such as storage-2")->required();
+  auto names = std::make_shared<std::vector<std::string>>();
+  CLI::App& retiring = line.add("retire", "Declare storage or etcd nodes gone for good",
+                                [=](const Config& config) { return retire_all(config, *names, *confirmed); });
+  retiring.add_option("name", *names, "Such as storage-2")->required();
   retiring.add_flag("--yes", *confirmed, "Accept the risk without being asked");
 
   CLI::App& reinstating = line.add("reinstate", "Take a retired node, or its replacement, into service",

@@ -30,12 +30,26 @@ constexpr Duration grown_up_after = 60s;
 /// The nodes take turns by the time of day, with a pause of this length after each, so no two go together.
 constexpr Duration turn_length = 10s;
 
+/// With a new etcd the start waits for the storage nodes too.
+std::string describe_wait(const Config& config, const Node& self, const Node& missing) {
+  std::string beside;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    beside += node.host == missing.host && node.host != self.host ? " " + node.name : "";
+  }
+  const std::string advice = fmt::format(
+      "it waits for {0}: start that, or if it is gone for good run `pluck retire {0}`", missing.name);
+  return beside.empty() ? advice
+                        : fmt::format("{}, or `pluck retire {}{}` if all of {} is", advice, missing.name,
+                                      beside, missing.host);
+}
+
 class EtcdNode final : public Machine {
  public:
   EtcdNode(World& world, LocalMember& member, Membership& membership, const Config& config, const Node& node)
       : world_(world),
         member_(member),
         membership_(membership),
+        config_(config),
         nodes_(config.nodes_of(Role::etcd)),
         self_(node.index),
         peers_(world, nodes_, self_) {
@@ -215,9 +229,7 @@ class EtcdNode final : public Machine {
       report.alarms.emplace_back("its etcd member does not answer");
     } else if (!serves() && world_.now() >= node_started_at_ + time_to_meet) {
       for (const uint32_t index : peers_.missing(state_)) {
-        report.alarms.push_back(
-            fmt::format("it waits for {0}: start that, or if it is gone for good run `pluck retire {0}`",
-                        nodes_[index].name));
+        report.alarms.push_back(describe_wait(config_, nodes_[self_], nodes_[index]));
       }
     }
     if (std::optional<std::string> lack = member_.lack_of_room()) {
@@ -230,6 +242,7 @@ class EtcdNode final : public Machine {
   Instant node_started_at_ = world_.now();
   LocalMember& member_;
   Membership& membership_;
+  const Config& config_;
   std::span<const Node> nodes_;
   uint32_t self_;
   EtcdPeers peers_;

@@ -6,6 +6,8 @@ import pty
 import pytest
 
 from harness.copies import assert_readable_without, destroy, fill
+from harness.histories import start_hosts
+from harness.layout import striped_hosts
 from harness.waiting import eventually
 
 
@@ -103,3 +105,15 @@ def test_retiring_takes_confirmation_and_a_fitting_node(cluster):
     assert cluster.status()["retired"] == ["storage-2"]
     cluster.kill("etcd-0", "etcd-1")
     assert "two members" in cluster.pluck("retire", "etcd-1", "--yes", expect=1).stderr
+
+
+def test_one_command_that_the_alarm_names_retires_a_dead_control_host(running):
+    cluster = running(hosts=striped_hosts(2))
+    fill(cluster)
+    cluster.down()
+    start_hosts(cluster, [host for host in cluster.layout.hosts if host != "control2"])
+    advice = "`pluck retire etcd-2 storage-4` if all of control2 is"
+    eventually(lambda: any(advice in alarm for alarm in cluster.alarms_of("etcd-0")), "the advice")
+    cluster.pluck("retire", "storage-4", "etcd-2", "--yes")
+    eventually(lambda: cluster.status()["leader"], "a leader")
+    assert sorted(cluster.status()["retired"]) == ["etcd-2", "storage-4"]
