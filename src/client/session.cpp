@@ -14,6 +14,7 @@ constexpr size_t many_open = 512;
 constexpr Duration batch_interval = 1ms;
 /// Its decisions queue at the leader for much longer anyway.
 constexpr Duration throttled_batch_interval = 5ms;
+constexpr Duration retry_interval = 5ms;
 /// A standby may be a moment behind the one that has just taken over.
 constexpr Duration believe_standbys_after = 250ms;
 constexpr Duration forget_standbys_after = 500ms;
@@ -72,7 +73,8 @@ bool Session::on_message(Peer peer, const Message& message) {
 
 Instant Session::step() {
   submitter_.refuse_invalid();
-  const Instant next = link_.step();
+  const Instant next = std::min(
+      link_.step(), link_.leader() && submitter_.has_paced_retries() ? world_.now() + retry_interval : never);
   if (submitter_.open() >= many_open && requests_.empty() && world_.now() < next_batch_) {
     return std::min(next, next_batch_);
   }
@@ -87,7 +89,7 @@ Instant Session::step() {
 
 void Session::handle(Peer peer, const Welcome& welcome) {
   if (link_.on_welcome(peer, welcome)) {
-    submitter_.rewind();
+    submitter_.rewind(world_.now());
     first_unsent_tag_ = 0;
     pace_ = {};
     own_refusals_.sent = own_refusals_.counted;
@@ -146,6 +148,8 @@ void Session::handle(Peer /*peer*/, const Head& head) {
 /// Sends decisions and requests in the order in which they were made. False if the connection is too full.
 bool Session::send_waiting(Peer leader) {
   send_own_refusals(leader);
+  // A request follows all earlier decisions.
+  submitter_.retry_until(requests_.empty() ? world_.now() : never);
   while (world_.queued_bytes(leader) < max_queued_bytes) {
     const auto next = requests_.lower_bound(first_unsent_tag_);
     const uint64_t limit = next != requests_.end() ? next->second.decisions_before : submitter_.added();

@@ -165,6 +165,7 @@ void Submitter::on_resubmit(const Resubmit& resubmit) {
 void Submitter::forget_session() {
   unsent_.clear();
   due_in_full_.clear();
+  retries_ = {};
   excess_.clear();
   credit_ = {};
   submitted_ = 0;
@@ -180,13 +181,24 @@ void Submitter::refuse(std::span<const uint64_t> tickets, const RefusedAnswer& a
   }
 }
 
-void Submitter::rewind() {
+void Submitter::rewind(Instant now) {
   forget_session();
-  for (const uint64_t ticket : open_tickets()) {
-    if (find(ticket)->valid) {
-      unsent_.push_back(ticket);
-    }
+  std::ranges::copy_if(in_order_, std::back_inserter(unsent_), [this](uint64_t ticket) {
+    const Slot* const slot = find(ticket);
+    return slot != nullptr && slot->valid;
+  });
+  const auto judged_end = std::ranges::lower_bound(unsent_, judged_below_, {}, serial_of);
+  if (!PacedRetries::is_worthwhile(judged_end - unsent_.begin())) {
+    return;
   }
+  const auto end_of = [this](uint64_t ticket) { return find(ticket)->decision.window().end; };
+  const DetectorTime present = latest_saved_.value_or(end_of(unsent_.front()));
+  std::vector<PacedRetries::Entry> entries;
+  std::transform(unsent_.begin(), judged_end, std::back_inserter(entries), [&](uint64_t ticket) {
+    return PacedRetries::Entry{std::chrono::abs(end_of(ticket) - present), ticket};
+  });
+  retries_ = {std::move(entries), now};
+  unsent_.erase(unsent_.begin(), judged_end);
 }
 
 void Submitter::on_answers(const Answers& answers) {
@@ -201,6 +213,8 @@ void Submitter::on_answers(const Answers& answers) {
       if (answer.complete || slot->decision.dump) {
         accept(*slot, answer.trigger);
       }
+      judged_below_ = std::max(judged_below_, serial_of(slot->ticket) + 1);
+      latest_saved_ = std::max(latest_saved_, std::optional(slot->decision.window().end));
       finish(*slot, {saved, slot->tag, slot->decision, answer.trigger, answer.complete});
     }
   }
@@ -259,6 +273,7 @@ std::vector<uint64_t> Submitter::open_tickets() const {
 }
 
 void Submitter::accept(Slot& slot, TriggerId trigger) {
+  judged_below_ = std::max(judged_below_, serial_of(slot.ticket) + 1);
   if (!std::exchange(slot.accepted, true) && on_event_) {
     on_event_({DecisionEvent::Kind::accepted, slot.tag, slot.decision, trigger});
   }

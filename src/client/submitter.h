@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/paced_retries.h"
 #include "format/trigger_messages.h"
 
 namespace pluck {
@@ -51,8 +52,11 @@ class Submitter {
   bool has_unsent(uint64_t limit) const;
   /// A Submit or an Excess with the first of them, for a leader that speaks this version.
   Message take_batch(uint64_t limit, FormatVersion version);
-  /// Makes every open decision unsent again, for a new session.
-  void rewind();
+  /// Makes every open decision unsent again, for a new session. Some may go to the PacedRetries first.
+  void rewind(Instant now);
+  bool has_paced_retries() const { return !retries_.empty(); }
+  /// Lets those of the PacedRetries be sent that are due by then.
+  void retry_until(Instant now) { retries_.take_due(now, due_in_full_); }
 
   bool is_throttled() const { return credit_.is_limited(); }
 
@@ -90,6 +94,9 @@ class Submitter {
   std::deque<uint64_t> in_order_;  ///< The tickets of all open decisions, and of some that were.
   std::deque<uint64_t> unsent_;
   std::deque<uint64_t> due_in_full_;  ///< They go first, whatever the credit.
+  PacedRetries retries_;
+  uint64_t judged_below_ = 0;  ///< A leader has answered a decision with the serial number before this.
+  std::optional<DetectorTime> latest_saved_;  ///< Of the windows' ends.
   /// The tickets of each Excess that awaits its answer, by its tag.
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> excess_;
   Credit credit_;

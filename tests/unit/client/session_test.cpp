@@ -156,6 +156,43 @@ TEST_F(SessionTest, LeavesAFrozenLeaderAndRepeatsInOrder) {
   EXPECT_THAT(events, ElementsAre("accepted a", "accepted b", "saved a", "saved b", "accepted c", "saved c"));
 }
 
+TEST_F(SessionTest, RepeatsManyThatWaitAtAPaceAndBehindNewOnes) {
+  constexpr int waiting = 6000;
+  nodes[1].saves = false;
+  for (int count = 0; count < waiting; ++count) {
+    submit(std::to_string(count), 3s + count * 500us);
+  }
+  loop.run_for(500ms);
+  nodes[1].world.pause();
+  submit("new");
+  nodes[2].status = {.leading = true, .epoch = Epoch{2}};
+  const std::vector<std::string>& heard = nodes[2].heard;
+  ASSERT_TRUE(loop.run_until([&] { return std::ranges::count(heard, "new") > 0; }, 1s));
+  EXPECT_LT(heard.size(), waiting / 4);
+  // Each goes before its window has ended.
+  loop.run_for(1s);
+  EXPECT_GT(std::ranges::count(heard, std::to_string(waiting / 3)), 0);
+  EXPECT_LT(heard.size(), waiting);
+  ASSERT_TRUE(drain(2s));
+  EXPECT_EQ(heard.size(), waiting + 1);
+}
+
+TEST_F(SessionTest, RepeatsThemAtOnceForACommand) {
+  constexpr int waiting = 6000;
+  nodes[1].saves = false;
+  for (int count = 0; count < waiting; ++count) {
+    submit(std::to_string(count), 3s + count * 500us);
+  }
+  session.command(SetPhase{}, [](const Result<>& /*result*/) {});
+  loop.run_for(500ms);
+  nodes[1].world.pause();
+  nodes[2].status = {.leading = true, .epoch = Epoch{2}};
+  ASSERT_TRUE(drain(600ms));
+  loop.run_for(100ms);
+  ASSERT_EQ(nodes[2].heard.size(), waiting + 1);
+  EXPECT_EQ(nodes[2].heard.back(), "repeated command");
+}
+
 TEST_F(SessionTest, StaysWithASlowLeader) {
   loop.run_for(100ms);
   for (int stall = 0; stall < 5; ++stall) {
