@@ -81,8 +81,8 @@ std::vector<std::string> Figures::failed_checks() const {
   if (!has_stopped) {
     failed.push_back(fmt::format("run {} has not stopped, and `pluck status` says what it waits for", run));
   }
-  if (const uint64_t excused = outage ? outage->excused : 0; tally.incomplete > excused) {
-    failed.push_back(fmt::format("{} records are incomplete", tally.incomplete - excused));
+  if (tally.incomplete > logged.excused) {
+    failed.push_back(fmt::format("{} records are incomplete", tally.incomplete - logged.excused));
   }
   if (tally.doubled > 0) {
     failed.push_back(fmt::format("{} decisions that were sent twice became two triggers", tally.doubled));

@@ -28,9 +28,10 @@ struct LoggedTotals {
   uint64_t record_bytes = 0;  ///< The samples that each record asked for, added up.
   uint64_t union_bytes = 0;   ///< The same, with each sample counted once.
   uint64_t fetched_bytes = 0;
+  uint64_t excused = 0;  ///< Incomplete records that an expected outage explains.
 
   double over_union(uint64_t bytes) const {
-    return static_cast<double>(bytes) / static_cast<double>(std::max<uint64_t>(union_bytes, 1));
+    return union_bytes == 0 ? 0 : static_cast<double>(bytes) / static_cast<double>(union_bytes);
   }
 };
 
@@ -51,7 +52,7 @@ struct Figures {
   std::optional<uint64_t> stored_bytes;  ///< Both copies and the log. Unknown if a storage node was silent.
   Usage usage;
   Breakdown breakdown;
-  std::optional<OutageTally> outage;
+  std::optional<ExpectedOutage> outage;
   std::optional<VerifyReport> verified;  ///< Nothing if the user skipped it.
   Duration verify_time{};
 
@@ -67,7 +68,7 @@ struct Figures {
   uint64_t unanswered() const;
   double microseconds_per_decision(Duration time) const;
   /// Without the triggers that an outage explains.
-  const WaitsByKind& judged_waits() const { return outage ? outage->untouched : tally.waits; }
+  const WaitsByKind& judged_waits() const { return outage ? tally.apart.untouched : tally.waits; }
   /// Whether the clients were themselves so late that the waits say too little about the cluster.
   bool generator_limited() const;
   /// Whether the backlog in the last third is within 50 ms of traffic of that in the first, by their medians.

@@ -66,20 +66,21 @@ Json p99_of(const Histogram& waits) {
   return waits.count() > 0 ? Json(in_ms(waits.quantile(0.99))) : Json();
 }
 
-Json apart(const std::optional<OutageTally>& outage) {
-  if (!outage) {
+Json apart(const Figures& figures) {
+  if (!figures.outage) {
     return nullptr;
   }
+  const ApartTally& tally = figures.tally.apart;
   Json series = Json::array();
-  for (const Histogram& second : outage->untouched_series) {
+  for (const Histogram& second : tally.untouched_series) {
     series.push_back(p99_of(second));
   }
-  return {{"names", outage->names},
-          {"untouched", waits(outage->untouched)},
-          {"touched", waits(outage->touched)},
+  return {{"names", figures.outage->names},
+          {"untouched", waits(tally.untouched)},
+          {"touched", waits(tally.touched)},
           {"untouched_p99_ms_by_second", series},
-          {"unexplained_refusals", outage->unexplained_refusals},
-          {"excused_incomplete", outage->excused}};
+          {"unexplained_refusals", tally.unexplained_refusals},
+          {"excused_incomplete", figures.logged.excused}};
 }
 
 template <class Stages, size_t Count>
@@ -245,7 +246,7 @@ std::string to_json(const Figures& figures) {
       {"refused_by_kind", by_kind(tally.refused_by_kind, std::identity{})},
       {"unanswered", figures.unanswered()},
       {"waits", waits(tally.waits)},
-      {"apart", apart(figures.outage)},
+      {"apart", apart(figures)},
       {"stages", stages(figures.breakdown)},
       {"network", network(figures)},
       {"bytes", bytes(figures)},

@@ -101,13 +101,14 @@ std::string waits(std::string_view title, const WaitsByKind& lengths) {
 }
 
 std::string waits(const Figures& figures) {
-  const std::optional<OutageTally>& outage = figures.outage;
+  const std::optional<ExpectedOutage>& outage = figures.outage;
   if (!outage) {
     return waits("waits", figures.tally.waits);
   }
   return fmt::format("{}{}The touched need a link of {}; {} of them lack samples of those links alone.\n",
-                     waits("untouched", outage->untouched), waits("touched", outage->touched),
-                     fmt::join(outage->names, ", "), outage->excused);
+                     waits("untouched", figures.tally.apart.untouched),
+                     waits("touched", figures.tally.apart.touched), fmt::join(outage->names, ", "),
+                     figures.logged.excused);
 }
 
 std::string stages(const Breakdown& breakdown) {

@@ -4,9 +4,11 @@
 
 namespace pluck {
 
-Result<OutageTally> OutageTally::create(const Config& config, const std::vector<std::string>& names) {
-  OutageTally outage;
+Result<ExpectedOutage> ExpectedOutage::create(const Config& config, const std::vector<std::string>& names,
+                                              RunSettings settings) {
+  ExpectedOutage outage;
   outage.names = names;
+  outage.settings = std::move(settings);
   outage.is_touched_.resize(config.detector.modules);
   for (const std::string& name : names) {
     bool is_known = false;
@@ -27,32 +29,18 @@ Result<OutageTally> OutageTally::create(const Config& config, const std::vector<
   return outage;
 }
 
-void OutageTally::add(const Record& record, std::span<const TriggerWait> waits) {
-  const auto found = std::ranges::lower_bound(waits, record.accepted.trigger, {}, &TriggerWait::trigger);
-  if (found == waits.end() || found->trigger != record.accepted.trigger) {
-    return;
+bool ExpectedOutage::touches(const Decision& decision, ModuleSelection& selection) const {
+  if (std::holds_alternative<SequentialModules>(decision.selector)) {
+    return true;
   }
-  const bool is_touched = std::ranges::any_of(record.accepted.modules,
-                                              [&](ModuleId module) { return is_touched_[module.value]; });
-  (is_touched ? touched : untouched).at(static_cast<size_t>(found->kind)).add(found->wait);
-  if (!is_touched) {
-    untouched_series.resize(std::max<size_t>(untouched_series.size(), found->second + 1));
-    untouched_series[found->second].add(found->wait);
-  }
-  const auto is_excused = [&](const Gap& gap) { return links_.contains(gap.link); };
-  excused += !record.complete() && std::ranges::all_of(record.missing, is_excused) ? 1 : 0;
+  const Result<ModuleList> modules = selection.of(decision, 0);
+  return modules &&
+         std::ranges::any_of(*modules, [this](ModuleId module) { return is_touched_[module.value]; });
 }
 
-void OutageTally::add_refusals(const Tally& tally) {
-  unexplained_refusals = tally.total(&Second::refused);
-  for (size_t module = 0; module < is_touched_.size(); ++module) {
-    const std::string prefix = fmt::format("module {}:", module);
-    for (auto next = tally.refusal_details.lower_bound(prefix);
-         is_touched_[module] && next != tally.refusal_details.end() && next->first.starts_with(prefix);
-         ++next) {
-      unexplained_refusals -= next->second;
-    }
-  }
+bool ExpectedOutage::excuses(const Record& record) const {
+  return !record.complete() &&
+         std::ranges::all_of(record.missing, [this](const Gap& gap) { return links_.contains(gap.link); });
 }
 
 }  // namespace pluck

@@ -4,28 +4,26 @@
 #include <string>
 #include <vector>
 
-#include "bench/tally.h"
 #include "core/config.h"
+#include "log/selection.h"
 #include "records/record.h"
 
 namespace pluck {
 
-/// Sorts a run's records by whether they need a link of the named nodes.
-class OutageTally {
+/// The named nodes, and what needs them.
+class ExpectedOutage {
  public:
   /// Each name is that of a readout node, or of a host that has some.
-  static Result<OutageTally> create(const Config& config, const std::vector<std::string>& names);
+  static Result<ExpectedOutage> create(const Config& config, const std::vector<std::string>& names,
+                                       RunSettings settings);
 
-  /// `waits` is as in the Tally, and sorted.
-  void add(const Record& record, std::span<const TriggerWait> waits);
-  void add_refusals(const Tally& tally);
+  /// Only the leader knows what a sequential selector chooses, so that may always need them.
+  bool touches(const Decision& decision, ModuleSelection& selection) const;
+  /// Whether it has gaps, and all of them are on their links.
+  bool excuses(const Record& record) const;
 
   std::vector<std::string> names;
-  WaitsByKind untouched;
-  WaitsByKind touched;
-  std::vector<Histogram> untouched_series;  ///< By second.
-  uint64_t unexplained_refusals = 0;        ///< Those that name no module of these nodes as their cause.
-  uint64_t excused = 0;                     ///< Incomplete records whose gaps are all on those links.
+  RunSettings settings;  ///< Of the run.
 
  private:
   RangeSet<LinkId> links_;

@@ -25,14 +25,18 @@ constexpr size_t max_sends_per_step = 2048;
 class Player final : public Machine {
  public:
   Player(std::unique_ptr<SocketWorld> world, const Config& config, const TrafficSpec& spec,
-         DetectorTime origin, Slice slice, bool is_modest, bool keeps_each_wait)
+         DetectorTime origin, Slice slice, bool is_modest, const std::optional<ExpectedOutage>& outage)
       : world_(std::move(world)),
         session_(*world_, config, {.on_event = [this](const DecisionEvent& event) { count(event); }}),
         traffic_(is_modest ? spec.modest() : spec, config.detector, origin, slice),
         next_(traffic_.next()),
         tally_{.origin = origin, .peak_end = origin + spec.overload_peak().end},
         is_modest_(is_modest),
-        keeps_each_wait_(keeps_each_wait) {}
+        outage_(outage) {
+    if (outage) {
+      selection_.emplace(outage->settings);
+    }
+  }
 
   Tally run() {
     world_->run(*this);
@@ -113,14 +117,14 @@ class Player final : public Machine {
       if (is_sent_twice(event.tag)) {
         tally_.sent_twice.emplace_back(DecisionId::of(event.decision).hash.first, event.trigger);
       }
-      if (keeps_each_wait_) {
-        tally_.each_wait.push_back({event.trigger, wait, kind_in(event.tag),
-                                    static_cast<uint32_t>((send_in(event.tag) - tally_.origin) / 1s)});
+      if (outage_) {
+        tally_.apart.count_saved(kind_in(event.tag), (send_in(event.tag) - tally_.origin) / 1s, wait,
+                                 outage_->touches(event.decision, selection_.value()), event.complete);
       }
     } else if (event.kind == DecisionEvent::Kind::refused) {
       tally_.count_refused(kind_in(event.tag), received_at_, event.reason, event.detail);
-      if (keeps_each_wait_) {
-        ++tally_.refusal_details[std::string(event.detail)];
+      if (outage_ && !outage_->touches(event.decision, selection_.value())) {
+        ++tally_.apart.unexplained_refusals;
       }
     }
   }
@@ -131,7 +135,8 @@ class Player final : public Machine {
   std::optional<Sending> next_;
   Tally tally_;
   bool is_modest_;
-  bool keeps_each_wait_;
+  const std::optional<ExpectedOutage>& outage_;
+  std::optional<ModuleSelection> selection_;  ///< With an outage.
   DetectorTime send_at_;
   DetectorTime paused_until_;  ///< By the leader. That is a part of the waits, and no lag of the player's.
   DetectorTime received_at_;
@@ -150,15 +155,14 @@ uint32_t clients_for(const TrafficSpec& spec) {
 }
 
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
-                   bool keeps_each_wait, const std::function<void()>& on_second) {
+                   const std::optional<ExpectedOutage>& outage, const std::function<void()>& on_second) {
   std::vector<std::unique_ptr<Player>> players;
   for (uint32_t index = 0; index < clients + (spec.modest_hz > 0 ? 1 : 0); ++index) {
     const bool is_modest = index == clients;
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
     PLUCK_TRY(world);
     players.push_back(std::make_unique<Player>(std::move(*world), config, spec, origin,
-                                               Slice{index, is_modest ? 1 : clients}, is_modest,
-                                               keeps_each_wait));
+                                               Slice{index, is_modest ? 1 : clients}, is_modest, outage));
   }
   std::vector<std::future<Tally>> tallies;
   tallies.reserve(players.size());
@@ -174,7 +178,6 @@ Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime o
     total.add(tally.get());
   }
   on_second();
-  std::ranges::sort(total.each_wait, {}, &TriggerWait::trigger);
   total.match_replays();
   return total;
 }

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "bench/outage.h"
 #include "bench/tally.h"
 #include "core/config.h"
 #include "core/result.h"
@@ -16,6 +17,6 @@ uint32_t clients_for(const TrafficSpec& spec);
 /// every decision has its final answer, or the cluster has long given none. `on_second` is called on the
 /// caller's thread, at the origin and at the end of each second of the tally.
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
-                   bool keeps_each_wait, const std::function<void()>& on_second);
+                   const std::optional<ExpectedOutage>& outage, const std::function<void()>& on_second);
 
 }  // namespace pluck

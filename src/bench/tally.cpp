@@ -13,6 +13,29 @@ Second& Tally::second_of(DetectorTime time) {
   return series[index];
 }
 
+void ApartTally::count_saved(TriggerKind kind, size_t second, Duration wait, bool is_touched, bool complete) {
+  (is_touched ? touched : untouched).at(static_cast<size_t>(kind)).add(wait);
+  if (is_touched) {
+    touched_incomplete += complete ? 0 : 1;
+  } else {
+    untouched_series.resize(std::max(untouched_series.size(), second + 1));
+    untouched_series[second].add(wait);
+  }
+}
+
+void ApartTally::add(const ApartTally& other) {
+  for (size_t kind = 0; kind < untouched.size(); ++kind) {
+    untouched[kind].add(other.untouched[kind]);
+    touched[kind].add(other.touched[kind]);
+  }
+  untouched_series.resize(std::max(untouched_series.size(), other.untouched_series.size()));
+  for (size_t second = 0; second < other.untouched_series.size(); ++second) {
+    untouched_series[second].add(other.untouched_series[second]);
+  }
+  unexplained_refusals += other.unexplained_refusals;
+  touched_incomplete += other.touched_incomplete;
+}
+
 void Tally::count_offered(DetectorTime send) {
   ++second_of(send).offered;
 }
@@ -39,9 +62,6 @@ void Tally::count_refused(TriggerKind kind, DetectorTime at, RefusalReason reaso
 }
 
 void Tally::add(const Tally& other) {
-  for (const auto& [detail, count] : other.refusal_details) {
-    refusal_details[detail] += count;
-  }
   series.resize(std::max(series.size(), other.series.size()));
   for (size_t i = 0; i < other.series.size(); ++i) {
     series[i].offered += other.series[i].offered;
@@ -53,7 +73,7 @@ void Tally::add(const Tally& other) {
     waits[kind].add(other.waits[kind]);
     refused_by_kind[kind] += other.refused_by_kind[kind];
   }
-  each_wait.insert(each_wait.end(), other.each_wait.begin(), other.each_wait.end());
+  apart.add(other.apart);
   sent_twice.insert(sent_twice.end(), other.sent_twice.begin(), other.sent_twice.end());
   if (refusals.empty()) {
     first_refusal = other.first_refusal;

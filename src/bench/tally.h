@@ -19,11 +19,16 @@ struct Second {
 
 using WaitsByKind = std::array<Histogram, trigger_kind_names.size()>;
 
-struct TriggerWait {
-  TriggerId trigger;
-  Duration wait{};
-  TriggerKind kind = TriggerKind::small;
-  uint32_t second = 0;  ///< In which it was scheduled.
+/// By whether they need a node of an ExpectedOutage.
+struct ApartTally {
+  WaitsByKind untouched;
+  WaitsByKind touched;
+  std::vector<Histogram> untouched_series;  ///< By the second in which they were scheduled.
+  uint64_t unexplained_refusals = 0;        ///< Of untouched ones.
+  uint64_t touched_incomplete = 0;
+
+  void count_saved(TriggerKind kind, size_t second, Duration wait, bool is_touched, bool complete);
+  void add(const ApartTally& other);
 };
 
 /// Each thread keeps its own, and they are added up at the end.
@@ -31,8 +36,7 @@ struct Tally {
   DetectorTime origin;
   std::vector<Second> series;
   WaitsByKind waits;
-  std::vector<TriggerWait> each_wait;               ///< Only if it was asked for.
-  std::map<std::string, uint64_t> refusal_details;  ///< Likewise.
+  ApartTally apart;  ///< Only if an outage is expected.
   std::array<uint64_t, trigger_kind_names.size()> refused_by_kind{};
   std::map<RefusalReason, uint64_t> refusals;
   std::string first_refusal;  ///< Its detail.

@@ -47,26 +47,26 @@ std::optional<uint64_t> stored_bytes(const Config& config, const ClusterStatus& 
 }
 
 /// From the log, because only the leader knows what the random and sequential selectors chose.
-Result<LoggedTotals> read_volume(Client& client, Figures& figures) {
+Result<LoggedTotals> read_volume(Client& client, const Figures& figures) {
   const Result<Head> head = client.head();
   PLUCK_TRY(head);
   const Result<RunInfo> run = client.find_run(figures.run);
   PLUCK_TRY(run);
   WindowUnion windows(run->settings.detector);
   uint64_t records = 0;
+  uint64_t excused = 0;
   PLUCK_TRY(client.read_records(*run, {}, [&](Record&& record) -> Result<> {
     ++records;
     windows.add(record.window(), record.accepted.modules);
-    if (figures.outage) {
-      figures.outage->add(record, figures.tally.each_wait);
-    }
+    excused += figures.outage && figures.outage->excuses(record) ? 1 : 0;
     return {};
   }));
   return LoggedTotals{.records = records,
                       .fragments = windows.fragments(),
                       .record_bytes = windows.requested_bytes(),
                       .union_bytes = windows.union_bytes(),
-                      .fetched_bytes = head->state.counts.bytes_fetched};
+                      .fetched_bytes = head->state.counts.bytes_fetched,
+                      .excused = excused};
 }
 
 Result<> measure_load(const Config& config, Client& client, Figures& figures, bool is_warm) {
@@ -78,8 +78,8 @@ Result<> measure_load(const Config& config, Client& client, Figures& figures, bo
     return client.poll(StatusDetail::threads);
   });
   UsageMeter meter(config);
-  Result<Tally> tally = play(config, figures.traffic, origin, figures.clients, figures.outage.has_value(),
-                             [&] { meter.sample(); });
+  Result<Tally> tally =
+      play(config, figures.traffic, origin, figures.clients, figures.outage, [&] { meter.sample(); });
   const Result<ClusterStatus> before = first_poll.get();
   const Result<ClusterStatus> after = client.poll(StatusDetail::threads);
   const Result<bool> has_stopped = stop_run(client, figures.run, stop_patience);
@@ -89,9 +89,6 @@ Result<> measure_load(const Config& config, Client& client, Figures& figures, bo
   PLUCK_TRY(before);
   PLUCK_TRY(after);
   figures.tally = std::move(*tally);
-  if (figures.outage) {
-    figures.outage->add_refusals(figures.tally);
-  }
   figures.usage = meter.result();
   figures.breakdown = break_down(config, *before, *after);
   const std::optional<uint64_t> stored_before = stored_bytes(config, *before);
@@ -141,11 +138,21 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
     return bad_input("the mix spanning needs several groups of modules, and this cluster has one");
   }
   if (!options.apart.empty()) {
-    PLUCK_TRY(OutageTally::create(config, options.apart).map([&](OutageTally outage) {
+    const Result<RunInfo> info = client.find_run(run);
+    PLUCK_TRY(info);
+    PLUCK_TRY(ExpectedOutage::create(config, options.apart, info->settings).map([&](ExpectedOutage outage) {
       figures.outage = std::move(outage);
     }));
   }
   PLUCK_TRY(measure_load(config, client, figures, options.is_warm));
+  if (!options.reads_back) {
+    const Result<Head> head = client.head();
+    PLUCK_TRY(head);
+    figures.logged = {.records = head->state.counts.saved,
+                      .fetched_bytes = head->state.counts.bytes_fetched,
+                      .excused = figures.tally.apart.touched_incomplete};
+    return figures;
+  }
   const Result<LoggedTotals> logged = read_volume(client, figures);
   PLUCK_TRY(logged);
   figures.logged = *logged;

@@ -7,7 +7,8 @@ namespace pluck {
 
 struct TrialOptions {
   TrafficSpec traffic;
-  uint32_t clients = 0;  ///< Or 0 to fit the rate.
+  uint32_t clients = 0;    ///< Or 0 to fit the rate.
+  bool reads_back = true;  ///< The run's records, for their count and their bytes.
   bool verify = true;
   bool is_warm = false;            ///< Whether the rings are known to be full.
   std::vector<std::string> apart;  ///< Readout nodes or hosts that are expected to fail.

@@ -242,6 +242,9 @@ void describe(CommandLine& line) {
                    "Search for the highest rate that holds, starting at --rate");
   command.add_flag_callback(
       "--no-verify", [options] { options->trial.verify = false; }, "Do not check the saved samples");
+  command.add_flag_callback(
+      "--no-read", [options] { options->trial.reads_back = false; },
+      "Nor read the records, which leaves out the figures of their bytes");
   bind_integer<uint32_t>(command, "--clients", options->trial.clients,
                          "Threads that submit (default: to fit the rate)")
       ->check(within(1, 256));
