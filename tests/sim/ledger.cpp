@@ -7,6 +7,20 @@
 #include "sim/manifest_trail.h"
 
 namespace pluck::sim {
+namespace {
+
+/// A check goes through all triggers.
+constexpr uint64_t pages_between_list_checks = 8;
+
+bool is_listed(const WaitList& list, TriggerId id, const LoggedTrigger& trigger) {
+  const auto has_last_interim = [&](const InterimPages& each) {
+    return each.pages.contains(trigger.interim.rbegin()->first);
+  };
+  return !list.settled.contains(id) &&
+         (trigger.interim.empty() || std::ranges::any_of(list.interim, has_last_interim));
+}
+
+}  // namespace
 
 std::optional<Page> Ledger::load(const BlobRef& ref) {
   const Bytes* bytes = copies_.find(ref);
@@ -142,6 +156,17 @@ void Ledger::apply(const Page& page) {
     for (const Saved& record : interim.records) {
       if (const auto found = triggers_.find(record.trigger); found != triggers_.end()) {
         found->second.interim[header.number] = interim.awaited;
+      }
+    }
+  }
+  if (header.state.wait_list && header.number.value % pages_between_list_checks == 0) {
+    const PageNumber first = header.state.unsaved_from;
+    const Duration settled_until = first.value > 1 ? pages_[first.value - 2].committed_at : Duration::min();
+    for (const auto& [id, trigger] : triggers_) {
+      if (!trigger.saved_at && !trigger.accepted.decision.dump && trigger.accepted_at > settled_until &&
+          !header.state.abandoned.contains(id)) {
+        findings_.require(is_listed(*header.state.wait_list, id, trigger), "one record",
+                          "the wait list of page {} leaves out trigger {}", header.number, number_of(id));
       }
     }
   }

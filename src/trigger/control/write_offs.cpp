@@ -11,11 +11,18 @@ namespace {
 constexpr Duration review_interval = 50ms;
 /// A volume is cut, closed and freed within this time, unless it is with an archiver.
 constexpr Duration longest_shortage = 5s;
+/// As the disks fill, volumes get as short as a second. Each keeps the archive at work for a moment, and then
+/// lets a few more triggers in. A shortage goes on through such pauses.
+constexpr Duration longest_pause = longest_shortage / 2;
 /// To count the log takes a page, so that is done in steps.
 constexpr uint64_t counting_step = 1U << 20;
 constexpr size_t most_named = 8;
 /// Only named scenarios shrink it, since it costs samples.
 constexpr Limit max_waited_bytes{"log of a wait", size_t{4} << 30, size_t{4} << 30};
+
+bool is_log_bounded(const LogState& state) {
+  return state.version < decltype(state.version_6)::added_in;
+}
 
 /// Without an archive the disks fill in any case, and only an operator frees them.
 bool has_archive_freed_all_it_can(const Config& config, const VolumeLog& volumes) {
@@ -46,6 +53,7 @@ void WriteOffs::step(Instant now) {
   for (const uint32_t readout : awaited()) {
     by_wait.emplace(parts_.promises.count_wait(readout, new_bytes), readout);
   }
+  watch_room(now);
   if (by_wait.empty() || !parts_.log.can_commit()) {
     short_since_ = never;
     return;
@@ -55,7 +63,8 @@ void WriteOffs::step(Instant now) {
         std::ranges::subrange(by_wait.lower_bound(least_bytes), by_wait.end()) | std::views::values;
     return std::vector(some.begin(), some.end());
   };
-  if (const uint64_t longest = by_wait.rbegin()->first; longest >= max_waited_bytes()) {
+  if (const uint64_t longest = by_wait.rbegin()->first;
+      longest >= max_waited_bytes() && is_log_bounded(parts_.log.state())) {
     write_off(awaited_for(max_waited_bytes()), "the wait had kept too much of the log");
   } else if (const std::optional<std::string_view> reason = shortage(now)) {
     write_off(awaited_for(longest / 2), *reason);
@@ -68,22 +77,34 @@ void WriteOffs::step(Instant now) {
   }
 }
 
+void WriteOffs::watch_room(Instant now) {
+  if (has_archive_freed_all_it_can(context_.config, parts_.log.state().volumes)) {
+    all_freed_at_ = now;
+  }
+  if (const std::optional<Instant> refused_at = parts_.disks.out_of_room_at()) {
+    out_of_room_ = {*refused_at > out_of_room_.end + longest_pause ? *refused_at : out_of_room_.begin,
+                    *refused_at};
+  }
+}
+
 std::optional<std::string_view> WriteOffs::shortage(Instant now) {
   const LogState& state = parts_.log.state();
-  const bool is_all_freed = has_archive_freed_all_it_can(context_.config, state.volumes);
+  const bool archive_keeps_up = all_freed_at_ > now - longest_pause;
+  const bool keeps_refusing =
+      parts_.disks.keeps_refusing(longest_shortage) ||
+      (out_of_room_.end > now - longest_pause && out_of_room_.size() >= longest_shortage);
   // No write-off would free what a dump has set aside for the nodes that answer.
   const bool is_only_set_aside =
       !state.dumps.open.empty() && context_.blobs.free_bytes() > least_free_bytes +
                                                                      2 * state.last_record_bytes +
                                                                      parts_.dumps.bytes_for_awaited();
   // Nor what other programs have taken, or what is on the disks of nodes that are away.
-  const bool lacks_room = !is_only_set_aside && is_all_freed &&
-                          parts_.admission.keeps_refusing_for_room(longest_shortage) &&
+  const bool lacks_room = !is_only_set_aside && archive_keeps_up && keeps_refusing &&
                           context_.blobs.free_bytes_if_emptied() > least_free_bytes;
   const bool is_short =
       state.phase == RunPhase::running && (lacks_room || parts_.admission.is_crowded_by_parked());
   short_since_ = is_short ? std::min(short_since_, now) : never;
-  if (short_since_ > now - longest_shortage) {
+  if (short_since_ > now - longest_shortage || (lacks_room && all_freed_at_ < now)) {
     return std::nullopt;
   }
   return lacks_room ? "the disks had no room for new ones"
@@ -109,7 +130,7 @@ AwaitedReadouts WriteOffs::status() const {
   AwaitedReadouts status{
       {readouts.begin(), readouts.end()}, parts_.parked.size(), parts_.dumps.waiting().dumps};
   for (const AbsentReadout& absent : parts_.log.state().absent_readouts) {
-    if (readouts.contains(absent.readout)) {
+    if (readouts.contains(absent.readout) && is_log_bounded(parts_.log.state())) {
       status.log_used = std::max(status.log_used, static_cast<double>(absent.waited_bytes) /
                                                       static_cast<double>(max_waited_bytes()));
     }

@@ -12,14 +12,15 @@ namespace pluck {
 /// is dead for good needs no operator. That may give up samples which a node still holds, so time alone is
 /// never the reason.
 ///
-/// What waits keeps its place, its room, its volume, and the log from its first page on. A trigger node that
-/// starts must read all of that log before it can lead.
+/// What waits keeps its memory, its room, its volume, and the log from its first page on. At format 5, which
+/// has no WaitList, a trigger node that starts must read all of that log, so there its length is a cost too.
 class WriteOffs {
  public:
   struct Parts {
     const LogWriter& log;
     ReadoutPromises& promises;
     const Admission& admission;
+    const DiskRoom& disks;
     const ParkedDrafts& parked;
     DumpStage& dumps;
   };
@@ -33,6 +34,8 @@ class WriteOffs {
   enum class Scope : uint8_t { all, dumps };
 
   std::set<uint32_t> awaited() const;
+  /// Notes what the archive and the disks are doing.
+  void watch_room(Instant now);
   /// In words, if new decisions are refused for lack of something that only the end of the wait would free.
   std::optional<std::string_view> shortage(Instant now);
   void write_off(std::span<const uint32_t> readouts, std::string_view reason, Scope scope = Scope::all);
@@ -42,6 +45,8 @@ class WriteOffs {
   Instant next_review_{};
   uint64_t counted_bytes_ = 0;  ///< Of LogWriter::sealed_bytes().
   Instant short_since_ = never;
+  Instant all_freed_at_{};      ///< When the archive last had nothing to do.
+  Range<Instant> out_of_room_;  ///< The first and the last of the latest series of refusals for room.
 };
 
 }  // namespace pluck

@@ -4,6 +4,7 @@
 
 #include "log/freed_pages.h"
 #include "log/volumes.h"
+#include "trigger/commit/wait_lister.h"
 #include "trigger/model/dump_hits.h"
 
 namespace pluck {
@@ -20,6 +21,11 @@ void empty(Ledger& ledger) {
   const std::optional<Instant> current_at = ledger.head ? std::nullopt : ledger.current_at;
   ledger = {};
   ledger.current_at = current_at;
+}
+
+/// A fresh ledger takes all that this page and the later ones have.
+PageNumber needed_whole_from(const PageHeader& head) {
+  return head.state.wait_list ? head.number : std::min(head.state.unsaved_from, head.number);
 }
 
 /// The settings that stand in for lost ones may be of a smaller detector.
@@ -179,7 +185,7 @@ Result<> Follower::on_head(const Page& page) {
   }
   first_page_ = page.header.number;
   skipped_times_ = {};
-  const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
+  const PageNumber needed = needed_whole_from(page.header);
   scan(Stage::finding_start, [horizon = horizon(), needed](const PageContents& contents) {
     return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});
   });
@@ -188,9 +194,7 @@ Result<> Follower::on_head(const Page& page) {
 
 /// A dump's window may reach the horizon from a page that is minutes old. Doubting its time is enough.
 bool Follower::passes_over(const Page& page) {
-  const PageHeader& head = target_.header;
-  if (page.header.state.dumps.open.empty() ||
-      page.header.number >= std::min(head.state.unsaved_from, head.number)) {
+  if (page.header.state.dumps.open.empty() || page.header.number >= needed_whole_from(target_.header)) {
     return false;
   }
   bool is_needed = false;
@@ -214,7 +218,7 @@ void Follower::read_on() {
 /// A fresh ledger would need the pages from `first` on. The one in hand is kept unless that saves pages, or a
 /// standby that reads slowly would begin again for ever.
 void Follower::on_start(PageNumber first) {
-  if (ledger_.head && first <= ledger_.header.number + 1) {
+  if (ledger_.head && first <= ledger_.header.number + 1 + waiters_pages_) {
     read_on();
   } else {
     start_afresh_from(first);
@@ -228,20 +232,26 @@ void Follower::start_afresh_from(PageNumber first) {
   ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
   ledger_.keys.doubt(skipped_times_);
   first_page_ = first;
+  waiters_pages_ = 0;
   const LogState& state = target_.header.state;
   RangeSet<PageNumber> earlier = target_.header.ungated;
   for (const PageNumber page :
        {state.dumps.hits_page, state.run_page, state.configured_page, state.archived_runs_page}) {
     earlier.add({page, page + 1});
   }
-  scan(Stage::applying, [first, earlier](const PageContents& contents) {
-    return contents.pages.end > first || earlier.overlaps(contents.pages);
+  scan(Stage::applying, [first, earlier, &state](const PageContents& contents) {
+    return contents.pages.end > first || earlier.overlaps(contents.pages) || concern_waiters(state, contents);
   });
 }
 
 Result<> Follower::apply(const Page& page, const DecodedPage& body) {
   note_settings(page, body.rest);
   if (page.header.number < first_page_) {
+    if (const LogState& state = target_.header.state;
+        state.wait_list && concern_waiters(state, page.header.contents)) {
+      apply_decisions(page.header.number, body, state.wait_list->settled);
+      ++waiters_pages_;
+    }
     apply_records(page, body.saved);
     return {};
   }
@@ -249,12 +259,7 @@ Result<> Follower::apply(const Page& page, const DecodedPage& body) {
       (page.header.catalog.empty() || page.header.catalog.back().last_page.id != ledger_.head->id)) {
     return failure("log page {} does not follow the page that was read before it", page.header.number);
   }
-  apply_decisions(page.header.number, body);
-  for (auto& [trigger, record] : interim_records_of(body.rest, last_awaited_)) {
-    if (ledger_.unsaved.find(trigger)) {
-      ledger_.interim[trigger] = std::move(record);
-    }
-  }
+  apply_decisions(page.header.number, body, {});
   apply_records(page, body.saved);
   if (page.ref.id == target_.ref.id || page.header.number.value % pages_between_sweeps == 0) {
     ledger_.keys.forget(page.header.written_at, retention_);
@@ -275,18 +280,29 @@ Result<> Follower::apply(const Page& page, const DecodedPage& body) {
   return {};
 }
 
-void Follower::apply_decisions(PageNumber page, const DecodedPage& body) {
+void Follower::apply_decisions(PageNumber page, const DecodedPage& body, const RangeSet<TriggerId>& settled) {
   constexpr size_t keys_ahead = 8;
   for (size_t place = 0; const DecodedPage::Key& key : body.keys) {
     ledger_.keys.prefetch(body.keys[std::min(place++ + keys_ahead, body.keys.size() - 1)].decision);
+    if (settled.contains(key.trigger)) {
+      continue;
+    }
     ledger_.keys.add(key.decision, key.trigger, key.fingerprint);
     // The log's state has it while it is open, and afterwards its trace leads to a search.
     if (key.is_dump) {
       ledger_.keys.give_up(key.decision);
     }
   }
+  const auto is_open = [&](const TriggerRow& row) { return !settled.contains(row.id); };
   for (const Rows& rows : body.accepted) {
-    ledger_.unsaved.add(rows, {page});
+    if (const RowSet open = settled.empty() ? rows.set() : rows.where(is_open); !open.empty()) {
+      ledger_.unsaved.add(rows & open, {page});
+    }
+  }
+  for (auto& [trigger, record] : interim_records_of(body.rest, last_awaited_)) {
+    if (ledger_.unsaved.find(trigger)) {
+      ledger_.interim[trigger] = std::move(record);
+    }
   }
 }
 
@@ -316,7 +332,8 @@ void Follower::on_hole(const Hole& hole) {
   ledger_.has_holes = true;
   if (stage_ == Stage::finding_start) {
     first_page_ = std::min(first_page_, lost.pages.begin);
-  } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {
+  } else if (stage_ == Stage::applying &&
+             (lost.pages.end > first_page_ || concern_waiters(target_.header.state, lost))) {
     spdlog::error("log pages {} to {} are lost", lost.pages.begin, lost.pages.end - 1);
     follows_hole_ = true;
     ledger_.in_holes.add(lost.accepted);

@@ -43,9 +43,9 @@ struct Ledger {
   void give_up(TriggerRange triggers);
 };
 
-/// Keeps a standby's Ledger up with the log. It reads only the last seconds of the log and what is unsaved,
-/// so a takeover does not grow with the run. It goes on across holes, but waits for a page that is only out
-/// of reach.
+/// Keeps a standby's Ledger up with the log. It reads only the last seconds of the log and the pages of what
+/// is unsaved, so a takeover grows neither with the run nor with a wait. It goes on across holes, but waits
+/// for a page that is only out of reach.
 class Follower {
  public:
   Follower(BlobStore& blobs, const Config& config, DecodingQueue::Offload offload)
@@ -85,7 +85,8 @@ class Follower {
   void start_afresh_from(PageNumber first);
   DetectorTime horizon() const { return target_.header.written_at - retention_; }
   Result<> apply(const Page& page, const DecodedPage& body);
-  void apply_decisions(PageNumber page, const DecodedPage& body);
+  /// But for those of the `settled` triggers, and with the interim records.
+  void apply_decisions(PageNumber page, const DecodedPage& body, const RangeSet<TriggerId>& settled);
   void apply_records(const Page& page, std::span<const DecodedPage::Record> records);
   void on_hole(const Hole& hole);
   void note_settings(const Page& page, const PageBody& body);
@@ -99,8 +100,9 @@ class Follower {
   Page target_;
   Instant aimed_at_;  ///< When the target was the head.
   Stage stage_ = Stage::reading_head;
-  /// In a fresh ledger, earlier pages are read only for the run's settings.
+  /// In a fresh ledger, earlier pages are read only for the run's settings and the triggers that wait.
   PageNumber first_page_;
+  uint64_t waiters_pages_ = 0;  ///< How many of the latter the last fresh ledger took.
   RangeSet<DetectorTime>
       skipped_times_;  ///< Of the pages that a fresh ledger passes over, or that are freed.
   bool follows_hole_ = false;

@@ -45,6 +45,9 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, std::span<const Unreac
     for (uint32_t index = some.readouts.begin; index < std::min<size_t>(some.readouts.end, polls_.size());
          ++index) {
       polls_[index].silent_before = some.lasted;
+      for (const LinkId link : context.config.links_of_readout(index)) {
+        was_silent_[context.config.detector.module_of(link).value] = true;
+      }
     }
   }
 }

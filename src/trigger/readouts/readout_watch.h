@@ -51,6 +51,10 @@ class ReadoutWatch {
   /// The leader before this one had logged what it knew until then, and these arrears, which are ascending.
   void take_over(Instant led_until, std::span<const Arrears> arrears);
   /// Of all nodes, ascending.
+  /// Whether one of these modules had a node that was silent under the last leader.
+  bool was_any_silent(std::span<const ModuleId> modules) const {
+    return std::ranges::any_of(modules, [this](ModuleId module) { return was_silent_[module.value]; });
+  }
   std::vector<Arrears> arrears() const;
   void on_answer(ReadoutAnswer answer);
   /// A leader that cannot commit gives no node up: it gains nothing by that, and may be the one cut off.
@@ -86,6 +90,7 @@ class ReadoutWatch {
   KeepTurns turns_;
   std::vector<Poll> polls_;
   std::vector<ReadoutState> readouts_;
+  std::vector<bool> was_silent_ = std::vector<bool>(context_.config.detector.modules);  ///< By module.
   DetectorClock clock_;
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;

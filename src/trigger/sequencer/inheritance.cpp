@@ -1,6 +1,15 @@
 #include "trigger/sequencer/inheritance.h"
 
+#include "core/limit.h"
+
 namespace pluck {
+namespace {
+
+/// About half a million waiting rows a second.
+constexpr Duration waiting_interval = 5ms;
+constexpr Limit work_on_waiting{"work on inherited triggers that wait", Budget::for_a_loop / 4};
+
+}  // namespace
 
 Inheritance::Inheritance(LoggedTriggers logged, const Geometry& detector, bool samples_are_gone,
                          Budget& budget, Hooks hooks)
@@ -34,14 +43,33 @@ void Inheritance::track_more() {
       maker_.add(row);
       taken.add(place);
     }
-    hooks_.track(to_resume_.emplace_back(maker_.finish(cohort, true)), logged.page);
+    Rows rows = maker_.finish(cohort, true);
+    if (const RowSet waiting = hooks_.track(rows, logged.page); !waiting.empty() && !samples_are_gone_) {
+      waiting_.push_back(rows & waiting);
+      rows -= waiting;
+    }
+    if (!rows.empty()) {
+      to_resume_.push_back(std::move(rows));
+    }
     untracked_.erase(logged, taken);
   }
   is_tracked_ = untracked_.empty();
 }
 
-void Inheritance::resume_more() {
+void Inheritance::hurry() {
+  std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(to_resume_));
+}
+
+void Inheritance::resume_more(Instant now) {
   PLUCK_CHECK(is_tracked_);
+  if (to_resume_.empty() && !waiting_.empty() && now >= next_waiting_) {
+    next_waiting_ = now + waiting_interval;
+    for (Budget budget(static_cast<int64_t>(work_on_waiting())); !waiting_.empty() && !budget.is_spent();
+         waiting_.pop_front()) {
+      budget.spend_on_rows(waiting_.front().size(), waiting_.front().windows());
+      hooks_.resume(waiting_.front());
+    }
+  }
   while (!to_resume_.empty() && !budget_.is_spent()) {
     Rows& rows = to_resume_.front();
     if (samples_are_gone_) {

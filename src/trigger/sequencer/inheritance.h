@@ -14,7 +14,8 @@ namespace pluck {
 /// many steps, and writes to etcd in between.
 ///
 /// It goes through them twice. All must be tracked before the first Keep, which replaces the predecessor's
-/// claims (R3), and before a client is heard. Then each is resumed.
+/// claims (R3), and before a client is heard. Then each is resumed. Those that wait for a silent readout node
+/// are no work ahead of anything, so they are resumed last, at a pace, and new decisions go ahead of them.
 ///
 /// The leader gets them in new batches, which have no saved rows and end where a volume does.
 class Inheritance {
@@ -22,7 +23,8 @@ class Inheritance {
   struct Hooks {
     std::function<Instant(const TriggerRow&)> ripe_at;
     std::function<Cohort(TriggerId)> cohort_of;
-    std::function<void(const Rows&, PageNumber)> track;
+    /// Returns those that wait for a silent node.
+    std::function<RowSet(const Rows&, PageNumber)> track;
     std::function<void(const Rows&)> resume;
     /// For one row.
     std::function<void(const Rows&, std::vector<Gap> missing)> give_up;
@@ -35,11 +37,14 @@ class Inheritance {
 
   // Each goes on while the budget lasts.
   void track_more();
-  void resume_more();
+  void resume_more(Instant now);
+  /// From now on the waiting ones count as the others do.
+  void hurry();
 
   /// The one that accepts the oldest of those that are not tracked yet.
   std::optional<PageNumber> first_untracked_page();
   bool is_tracked() const { return is_tracked_; }
+  /// But for those that wait.
   bool is_resumed() const { return is_tracked_ && to_resume_.empty(); }
 
  private:
@@ -53,6 +58,8 @@ class Inheritance {
   TriggerBatchMaker maker_;
   bool is_tracked_ = false;
   std::deque<Rows> to_resume_;
+  std::deque<Rows> waiting_;
+  Instant next_waiting_{};
   std::deque<ModuleList> old_modules_;  ///< Of the triggers still to give up.
 };
 

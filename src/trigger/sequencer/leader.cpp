@@ -66,8 +66,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                    runs_.detector_has_changed(), budget_,
                    {.ripe_at = std::bind_front(&Leader::ripe_at, this),
                     .cohort_of = std::bind_front(&Leader::cohort_of, this),
-                    .track = [this](const Rows& rows,
-                                    PageNumber page) { records_.inherit_interim(track(rows, page)); },
+                    .track = std::bind_front(&Leader::track_inherited, this),
                     .resume = [this](const Rows& rows) { waiting_room_.enter(rows, {now_, detector_now_}); },
                     .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
       records_(context, {shards_, needs_, readouts_, promises_}, log_, runs_, unsaved_, budget_,
@@ -102,6 +101,9 @@ LogWriter::Hooks Leader::log_hooks() {
                 if (!oldest_unsaved_page()) {
                   state.abandoned = {};
                 }
+                if (inheritance_.is_tracked()) {
+                  wait_lister_.update(state, log_.draft_page(), records_.interim_in(log_.draft_page()));
+                }
               }};
 }
 
@@ -112,6 +114,11 @@ void Leader::track_inheritance() {
   }
 }
 
+RowSet Leader::track_inherited(const Rows& rows, PageNumber page) {
+  records_.inherit_interim(track(rows, page));
+  return rows.where([this](const TriggerRow& row) { return readouts_.was_any_silent(row.modules); });
+}
+
 void Leader::begin_serving() {
   spdlog::info("leading in epoch {}", log_.epoch());
   serving_ = true;
@@ -120,6 +127,7 @@ void Leader::begin_serving() {
   reprieve_.review(now_, is_open(log_.state().phase), std::nullopt);
   if (shards_.is_room_short()) {
     left_packs_.ask();
+    inheritance_.hurry();
   }
 }
 
@@ -380,7 +388,7 @@ void Leader::take_decisions() {
   era_search_.step();
   left_packs_.step();
   if (!shards_.is_full() && !left_packs_.is_gathering()) {
-    inheritance_.resume_more();
+    inheritance_.resume_more(now_);
   }
   if (run_clock_.is_set()) {
     inherited_records_.read_more(context_.blobs, budget_);

@@ -5,6 +5,7 @@
 
 #include "format/lost_records_message.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/commit/wait_lister.h"
 #include "trigger/control/configuration_log.h"
 #include "trigger/control/dead_time_log.h"
 #include "trigger/control/departures.h"
@@ -77,6 +78,7 @@ class Leader {
  private:
   LogWriter::Hooks log_hooks();
   void track_inheritance();
+  RowSet track_inherited(const Rows& rows, PageNumber page);
   void begin_serving();
 
   void on_command(Peer peer, const Command& command);
@@ -113,6 +115,7 @@ class Leader {
   Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
   UnsavedTriggers unsaved_;
+  WaitLister wait_lister_{unsaved_};
   ReadoutWatch readouts_;
   RunClock run_clock_;
   LogWriter log_;
@@ -149,7 +152,8 @@ class Leader {
   DumpStage dumps_{context_,
                    {log_, keys_, sessions_, runs_, readouts_, promises_, admission_.disks(),
                     std::bind_front(&RecordStage::note_recorded, &records_)}};
-  WriteOffs write_offs_{context_, {log_, promises_, admission_, records_.parked(), dumps_}};
+  WriteOffs write_offs_{context_,
+                        {log_, promises_, admission_, admission_.disks(), records_.parked(), dumps_}};
   WrongClockLog wrong_clock_log_{log_};
 
   const LostRecords* lost_ = nullptr;

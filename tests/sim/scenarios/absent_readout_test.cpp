@@ -1,12 +1,12 @@
 // Silence ends a readout node's new promises, and only a write-off ends its old ones (R4).
-#include <gtest/gtest-spi.h>
-
 #include "core/limit.h"
+#include "format/storage_messages.h"
 #include "log/dumps.h"
 #include "log/volumes.h"
 #include "sim/archiving.h"
 #include "sim/scenarios/scenario.h"
 #include "sim/tight_room.h"
+#include "trigger/model/key_index.h"
 
 namespace pluck::sim {
 namespace {
@@ -248,12 +248,65 @@ TEST_P(AbsentReadouts, AreNotWrittenOffForADumpThatWouldStillLackRoom) {
   expect_complete_once_it_is_back(trial, promised);
 }
 
-TEST_P(AbsentReadouts, AreWrittenOffOnceTheWaitHasKeptTooMuchLogUnderAnyLeaders) {
-  constexpr size_t most_log = 3U << 20;
-  Limit::shrink = [](const Limit& limit) {
-    return limit.name == "log of a wait" ? size_t{most_log} : limit.usual;
+constexpr size_t most_log = 3U << 20;
+
+size_t with_little_log(const Limit& limit) {
+  return limit.name == "log of a wait" ? most_log : limit.usual;
+}
+
+TEST_P(AbsentReadouts, AreWaitedForHoweverLongTheLogGrows) {
+  Limit::shrink = with_little_log;
+  Trial& trial = begin();
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  while (trial.ledger.state().absent_readouts.at(0).waited_bytes < 2 * most_log && promised.is_open()) {
+    ASSERT_EQ(answered(trial.submit(decision(module(3), 0s, 1ms))).complete, true);
+  }
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+/// The second node's waiter has an interim record, and a neighbour in its page that is saved much later.
+TEST_P(AbsentReadouts, CostAStartingTriggerNodeOnlyThePagesOfTheirTriggers) {
+  Config config = folded_without_local_rings();
+  config.buffer = 2s;
+  Trial& trial = begin(config);
+  const auto fill_log = [&] {
+    for (int count = 0; count < 700; ++count) {
+      answered(trial.submit(decision(module(3), 0s, 1ms)));
+      trial.run_for(30ms);
+    }
   };
-  Trial& trial = begin(with_archive(tight_config(3), 10min));
+  const Attempt& neighbour = trial.submit(decision(module(3), 8s));
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  fill_log();
+  ASSERT_FALSE(neighbour.is_open());
+  ASSERT_FALSE(trial.ledger.find(*promised.trigger)->interim.empty());
+  trial.run_for(key_retention(config));
+
+  size_t reads = 0;
+  const auto checkers = trial.cluster.network.tap;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    reads += from == trial.node(Role::trigger, 0).id && messages.front().kind == GetBlob::kind ? 1 : 0;
+    checkers(from, to, messages);
+  };
+  const Epoch epoch = trial.office().epoch;
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.crash(node, node.index == 0 ? 50ms : 1h);
+  }
+  trial.await("a takeover", [&] { return trial.ledger.pages().back().header.epoch > epoch; });
+  trial.cluster.network.tap = checkers;
+  EXPECT_GT(reads, 0);
+  EXPECT_LT(reads, trial.ledger.pages().size() / 4);
+  trial.run_for(5s);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
+TEST_P(AbsentReadouts, AreWrittenOffAtFormat5OnceTheWaitHasKeptTooMuchLogUnderAnyLeaders) {
+  Limit::shrink = with_little_log;
+  Config config = with_archive(tight_config(3), 10min);
+  config.format = 5;
+  Trial& trial = begin(config);
   const Attempt& promised = promise(trial);
   cut_off(trial);
   const auto waited = [&] { return trial.ledger.state().absent_readouts.at(0).waited_bytes; };
@@ -334,7 +387,6 @@ TEST_P(AbsentReadouts, AreWrittenOffForLargeTriggersOnlyOnceTheseKeepBeingRefuse
   EXPECT_EQ(answered(promised, 10s).complete, false);
 }
 
-/// It is expected to fail.
 TEST_P(AbsentReadouts, AreWrittenOffThoughVolumesAreShort) {
   Config config = with_archive(tight_config(2), 2s);
   config.hold = 6s;
@@ -346,10 +398,20 @@ TEST_P(AbsentReadouts, AreWrittenOffThoughVolumesAreShort) {
     trial.run_for(3s);
     answered(trial.submit(large()));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(promised.is_open()) << "bug 1457: empty volumes put it off",
-                          "bug 1457");
-  trial.faults.heal();
-  answered(promised, 60s);
+  EXPECT_EQ(promised.complete, false);
+}
+
+/// Each volume that is freed lets a few more in.
+TEST_P(AbsentReadouts, AreWrittenOffSoonAfterTheirLogBeginsToCostOtherTriggers) {
+  Trial& trial = begin(with_archive(tight_config(2), 10min));
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  int seconds_with_refusals = 0;
+  for (Duration taken{}; promised.is_open() && taken < 20min; taken += 1s) {
+    seconds_with_refusals += take_data(trial, 1s) > 0 ? 1 : 0;
+  }
+  EXPECT_EQ(promised.complete, false);
+  EXPECT_LE(seconds_with_refusals, 15);
 }
 
 TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {

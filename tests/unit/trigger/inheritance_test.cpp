@@ -32,7 +32,11 @@ class InheritanceTest : public testing::Test {
             budget_,
             {.ripe_at = [](const TriggerRow& /*row*/) { return Instant{}; },
              .cohort_of = [](TriggerId id) { return Cohort{.volume = id.value < 4 ? 1U : 2U}; },
-             .track = [this](const Rows& rows, PageNumber /*page*/) { tracked_.push_back(rows); },
+             .track =
+                 [this](const Rows& rows, PageNumber /*page*/) {
+                   tracked_.push_back(rows);
+                   return rows.where([this](const TriggerRow& row) { return row.id.value == waiting_; });
+                 },
              .resume = [this](const Rows& rows) { resumed_.push_back(numbers_of(rows)); },
              .give_up =
                  [this](const Rows& row, const std::vector<Gap>& missing) {
@@ -41,6 +45,7 @@ class InheritanceTest : public testing::Test {
   }
 
   Budget budget_;
+  uint64_t waiting_ = 0;
   std::vector<Rows> tracked_;
   std::vector<Numbers> resumed_;
   std::vector<Numbers> given_up_;
@@ -54,17 +59,29 @@ TEST_F(InheritanceTest, ABatchEndsWithItsVolume) {
   EXPECT_EQ(inheritance.first_untracked_page(), PageNumber{7});
   budget_ = Budget();
   inheritance.track_more();
-  inheritance.resume_more();
+  inheritance.resume_more({});
   EXPECT_TRUE(inheritance.is_resumed());
   ASSERT_THAT(resumed_, ElementsAre(Numbers{1, 3}, Numbers{4, 5}));
   EXPECT_EQ(tracked_.at(0).batch().cohort.volume, 1);
   EXPECT_EQ(tracked_.at(1).batch().cohort.volume, 2);
 }
 
+TEST_F(InheritanceTest, OneThatWaitsIsTrackedWithTheOthersAndResumedAfterThem) {
+  waiting_ = 3;
+  Inheritance inheritance = inherit(false);
+  inheritance.track_more();
+  EXPECT_THAT(numbers_of(tracked_.at(0)), ElementsAre(1, 3));
+  inheritance.resume_more({});
+  EXPECT_TRUE(inheritance.is_resumed());
+  EXPECT_THAT(resumed_, ElementsAre(Numbers{1}, Numbers{4, 5}));
+  inheritance.resume_more({});
+  EXPECT_THAT(resumed_, ElementsAre(Numbers{1}, Numbers{4, 5}, Numbers{3}));
+}
+
 TEST_F(InheritanceTest, EachRowOfAnEarlierDetectorLacksItsOwnLinksAndClaimsNone) {
   Inheritance inheritance = inherit(true);
   inheritance.track_more();
-  inheritance.resume_more();
+  inheritance.resume_more({});
   EXPECT_THAT(given_up_, ElementsAre(Numbers{1, 1, 3}, Numbers{1, 3, 6}, Numbers{1, 4, 0}, Numbers{1, 5, 6}));
   EXPECT_EQ(tracked_.at(0).windows() + tracked_.at(1).windows(), 0);
   EXPECT_TRUE(resumed_.empty());

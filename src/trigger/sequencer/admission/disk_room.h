@@ -62,6 +62,12 @@ class DiskRoom {
   bool keeps_refusing(Duration length) const {
     return is_full() || (refuses_all_that_come() && refusing_since_ <= refused_at_ - length);
   }
+  /// When a trigger was last refused, if none like those that were taken before would fit now.
+  std::optional<Instant> out_of_room_at() const {
+    return is_full()                 ? context_.world.now()
+           : refuses_all_that_come() ? std::optional(refused_at_)
+                                     : std::nullopt;
+  }
   /// Whether a record that was refused still does not fit.
   bool refuses_large() const { return refused_bytes_ || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.

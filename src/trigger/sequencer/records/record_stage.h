@@ -5,6 +5,7 @@
 
 #include "trigger/control/run_control.h"
 #include "trigger/model/block_queue.h"
+#include "trigger/model/hull.h"
 #include "trigger/readouts/readout_watch.h"
 #include "trigger/readouts/recorded_times.h"
 #include "trigger/sequencer/records/blame.h"
@@ -76,6 +77,14 @@ class RecordStage {
   bool withholds() const { return !waiting_.empty(); }
   /// Those of the committed records that are not called `saved` yet.
   RangeSet<PageNumber> ungated_pages() const;
+  /// Has the triggers of the interim records in the page that is being sealed.
+  TriggerRange interim_in(PageNumber page) const {
+    TriggerRange all;
+    for (auto next = to_narrow_.rbegin(); next != to_narrow_.rend() && next->page == page; ++next) {
+      all = hull_of(all, {next->rows.front().id, next->rows.back().id + 1});
+    }
+    return all;
+  }
   const ParkedDrafts& parked() const { return parked_; }
   const RecordedTimes& recorded() const { return recorded_; }
   /// Has each record that any leader has called `saved` with a lost pack.
