@@ -17,6 +17,7 @@ std::map<std::string, std::string> options = {
     {"rate", "20000"},     // triggers a second
     {"seconds", "10"},     // the first of them is a warm-up, whose waits are not counted
     {"seed", "1"},
+    {"modules", "1"},      // for each host: 1 as in the profile full, and 3 as in array
     {"shrink", "2.5"},     // the codec's ratio
     {"tick_ms", "5"},      // the least time between a queue's jobs that are not full
     {"share", "0.25"},     // of a module's own rate; what it asks for beyond that goes in the bulk lane
@@ -50,14 +51,14 @@ class Leader {
       : hosts_(addresses.size() - kControlHosts),
         groups_(hosts_ / kGroupSize),
         wire_(addresses),
-        modules_(hosts_),
-        ranking_(hosts_),
+        modules_(hosts_ * number("modules")),
+        ranking_(modules_.size()),
         jobs_at_(hosts_),
         random_(number("seed")),
         ids_(std::random_device{}()) {
     ids_ <<= 32;
     std::vector<double> weights;
-    for (int rank = 1; rank <= hosts_; ++rank) {
+    for (size_t rank = 1; rank <= modules_.size(); ++rank) {
       weights.push_back(1.0 / rank);
     }
     zipf_ = {weights.begin(), weights.end()};
@@ -201,9 +202,9 @@ class Leader {
       return add(at, 0.05 * spread, ranking_, "all");
     }
     for (int along = ranking_[zipf_(random_)]; modules.size() < count; ++along) {
-      const int module = hot_mix_ || choice > 0.8 ? random_() % hosts_
+      const int module = hot_mix_ || choice > 0.8 ? random_() % modules_.size()
                          : choice < 0.5           ? ranking_[zipf_(random_)]
-                                                  : along % hosts_;
+                                                  : along % modules_.size();
       if (!hot_mix_ || std::ranges::count(hot_, module) == 0) {
         modules.insert(module);
       }
