@@ -17,15 +17,24 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint32_t block_samples = 64;
 constexpr uint32_t pedestal = 2032;
 
+/// All of mix() but for its last step, which leaves the high half as it is.
+[[gnu::always_inline]] inline uint32_t stir(uint32_t x, uint32_t high_half) {
+  x = (x ^ high_half) * 0x85ebca6bU;
+  return (x ^ (x >> 13)) * 0xc2b2ae35U;
+}
+
 /// The finaliser of MurmurHash3.
 [[gnu::always_inline]] inline uint32_t mix(uint32_t x) {
-  x = (x ^ (x >> 16)) * 0x85ebca6bU;
-  x = (x ^ (x >> 13)) * 0xc2b2ae35U;
+  x = stir(x, x >> 16);
   return x ^ (x >> 16);
 }
 
+/// The top five bits of mix(key).
+[[gnu::always_inline]] inline uint16_t value_of(uint32_t key, uint32_t high_half) {
+  return static_cast<uint16_t>(pedestal + (stir(key, high_half) >> 27));
+}
 [[gnu::always_inline]] inline uint16_t value_of(uint32_t key) {
-  return static_cast<uint16_t>(pedestal + (mix(key) >> 27));
+  return value_of(key, key >> 16);
 }
 
 /// Up to block_samples consecutive samples whose numbers have the same high half.
@@ -41,14 +50,22 @@ using Keys = std::array<uint32_t, block_samples>;
 template <uint32_t lanes>
 [[gnu::always_inline]] inline void fill_across_channels(Block block, const Keys& keys) {
   for (size_t sample = 0; sample < block.samples; ++sample) {
-    for (uint32_t done = 0; done < block.channels; done += lanes) {
-      const uint32_t first = std::min(done, block.channels - lanes);
-      const uint32_t key = keys[sample] + first;
-      std::array<uint16_t, lanes> values;
-      for (uint32_t lane = 0; lane < lanes; ++lane) {
-        values[lane] = value_of(key + lane);
+    const uint32_t high_half = keys[sample] >> 16;
+    const auto fill_row = [&](auto value) __attribute__((always_inline)) {
+      for (uint32_t done = 0; done < block.channels; done += lanes) {
+        const uint32_t first = std::min(done, block.channels - lanes);
+        const uint32_t key = keys[sample] + first;
+        std::array<uint16_t, lanes> values;
+        for (uint32_t lane = 0; lane < lanes; ++lane) {
+          values[lane] = value(key + lane);
+        }
+        std::memcpy(block.out + (sample * block.channels + first) * sizeof(uint16_t), &values, sizeof values);
       }
-      std::memcpy(block.out + (sample * block.channels + first) * sizeof(uint16_t), &values, sizeof values);
+    };
+    if ((keys[sample] + block.channels) >> 16 == high_half) [[likely]] {
+      fill_row([high_half](uint32_t key) { return value_of(key, high_half); });
+    } else {
+      fill_row([](uint32_t key) { return value_of(key); });
     }
   }
 }

@@ -18,6 +18,8 @@ constexpr int64_t wakes_per_core_second = 2500;
 /// bytes.
 constexpr double thread_bytes_per_second = 2.5e9;
 constexpr double frame_overhead_bytes = 512;
+/// With less, one thread catches up by itself even while it is ten times as slow as usual.
+constexpr double least_load_for_reserves = 1e9;
 
 }  // namespace
 
@@ -35,8 +37,11 @@ Pacing choose_pacing(const Config& config, const Node& link_node, unsigned cores
 
   const Duration fair_interval = Duration{1s} * processes * threads / (wakes_per_core_second * cores);
   const Duration for_links = std::min(interval_per_link * links / threads, longest_interval_for_links);
+  const unsigned reserves = load < least_load_for_reserves
+                                ? 0
+                                : std::min(std::max(threads, 2U), std::min(own_cores, links) - threads);
   return {threads, std::clamp(std::max(fair_interval, for_links), shortest_interval, longest_interval),
-          own_cores};
+          own_cores, reserves};
 }
 
 }  // namespace pluck

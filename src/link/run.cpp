@@ -7,6 +7,7 @@
 #include "core/cores.h"
 #include "core/waveform.h"
 #include "link/pacing.h"
+#include "link/share_team.h"
 #include "link/simulated_links.h"
 #include "link/udp_receiver.h"
 #include "ring/link_rings.h"
@@ -14,13 +15,21 @@
 namespace pluck {
 namespace {
 
-void write_in_step(const std::stop_token& stop, SimulatedLinks& links, Duration interval) {
+/// Links that are this late are written by any thread.
+constexpr Duration patience = 7ms;
+constexpr Duration reserve_interval = 10ms;
+
+void write_in_step(const std::stop_token& stop, ShareTeam& team, Range<size_t> own, Duration interval) {
   for (Instant wake = std::chrono::steady_clock::now(); !stop.stop_requested();) {
-    links.write_until(HostTime::now());
+    team.take_turn(own);
     // Wake-ups that were missed are not made up for.
     wake += ((std::chrono::steady_clock::now() - wake) / interval + 1) * interval;
     std::this_thread::sleep_until(wake);
   }
+}
+
+Range<size_t> part_of(size_t things, size_t place, size_t parts) {
+  return {things * place / parts, things * (place + 1) / parts};
 }
 
 /// The rings' file, and the hold areas that go with it.
@@ -51,9 +60,9 @@ Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacin
                         const RingLayout& layout, Files& files) {
   const HostTime start = HostTime::now();
   std::vector<SimulatedLinks> shares;
-  for (size_t thread = 0; thread < pacing.threads; ++thread) {
-    const Range<size_t> share{layout.links.size() * thread / pacing.threads,
-                              layout.links.size() * (thread + 1) / pacing.threads};
+  const size_t all_threads = pacing.threads + pacing.reserves;
+  for (size_t place = 0; place < all_threads; ++place) {
+    const Range<size_t> share = part_of(layout.links.size(), place, all_threads);
     shares.emplace_back(config, layout, files.rings().memory(), share, start.clock, waveform, files.holds())
         .write_until(start);
   }
@@ -61,10 +70,17 @@ Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacin
   spdlog::info("writing {} links on {} threads, every {:.1f} ms", layout.links.size(), pacing.threads,
                seconds(pacing.interval) * 1e3);
 
+  const auto write = [&](size_t share) { shares[share].write_until(HostTime::now()); };
+  ShareTeam team(shares.size(), pacing.interval + patience, write, std::chrono::steady_clock::now);
   std::vector<std::jthread> threads;
-  threads.reserve(shares.size());
-  for (SimulatedLinks& share : shares) {
-    threads.emplace_back(write_in_step, std::ref(share), pacing.interval);
+  threads.reserve(all_threads);
+  for (size_t thread = 0; thread < pacing.threads; ++thread) {
+    threads.emplace_back(write_in_step, std::ref(team), part_of(shares.size(), thread, pacing.threads),
+                         pacing.interval);
+  }
+  for (size_t reserve = 0; reserve < pacing.reserves; ++reserve) {
+    const size_t last = part_of(shares.size(), reserve, pacing.reserves).end - 1;
+    threads.emplace_back(write_in_step, std::ref(team), Range<size_t>{last, last}, reserve_interval);
   }
   while (files.keep()) {
     std::this_thread::sleep_for(ring_check_interval);

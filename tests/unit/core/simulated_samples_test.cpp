@@ -46,5 +46,16 @@ TEST(SimulatedSamples, EveryVectorUnitFollowsTheFormulaForAnyNumberOfChannels) {
   }
 }
 
+/// In about one sample in a thousand, the channels' keys differ in their high halves.
+TEST(SimulatedSamples, FollowTheFormulaForManySamplesOfManyChannels) {
+  const SampleRange range{SampleIndex{0}, SampleIndex{20'000}};
+  for (const uint32_t channels : {24, 64}) {
+    const std::vector<std::byte> expected = by_the_formula(7, channels, LinkId{3}, range);
+    std::vector<std::byte> out(expected.size());
+    simulate_samples({.seed = 7}, {.channels = channels}, LinkId{3}, range, out);
+    EXPECT_TRUE(out == expected) << channels << " channels";
+  }
+}
+
 }  // namespace
 }  // namespace pluck

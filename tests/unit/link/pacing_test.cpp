@@ -38,5 +38,13 @@ TEST(Pacing, ThreadsFollowTheLoadAsFarAsThereAreCores) {
   EXPECT_EQ(on_one_host(deep, 1, 2).threads, 2);
 }
 
+TEST(Pacing, AHeavyLoadHasReservesAsFarAsThereAreCores) {
+  EXPECT_EQ(on_one_host(wide, 10, 32).reserves, 0);
+  EXPECT_EQ(on_one_host(deep, 5, 32).reserves, 2);
+  EXPECT_EQ(on_one_host(deep, 1, 32).reserves, 5);
+  EXPECT_EQ(on_one_host(deep, 1, 6).reserves, 1);
+  EXPECT_EQ(on_one_host(deep, 1, 2).reserves, 0);
+}
+
 }  // namespace
 }  // namespace pluck
