@@ -1,10 +1,12 @@
 #include "core/cores.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "core/cgroups.h"
@@ -33,6 +35,29 @@ unsigned available_cores(const std::filesystem::path& root) {
     cores = std::min(cores, std::ceil(quota_of(group)));
   }
   return std::max(static_cast<unsigned>(cores), 1U);
+}
+
+std::optional<Duration> stolen_time(const std::filesystem::path& root) {
+  constexpr int place_of_steal = 8;
+  std::ifstream file(root / "proc/stat");
+  // The first line has the sums, and one for each core follows.
+  std::string line;
+  std::getline(file, line);
+  std::istringstream sums(line);
+  std::string name;
+  double ticks = 0;
+  sums >> name;
+  for (int place = 0; place < place_of_steal; ++place) {
+    sums >> ticks;
+  }
+  double cores = 0;
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    ++cores;
+  }
+  if (!sums || cores == 0) {
+    return std::nullopt;
+  }
+  return from_seconds(ticks / static_cast<double>(::sysconf(_SC_CLK_TCK)) / cores);
 }
 
 }  // namespace pluck

@@ -37,9 +37,9 @@ Result<> run_trigger(const Config& config, const Node& node) {
     entry.revision = told.revision;
     keeper.book().merge(std::move(entry));
   };
-  const std::unique_ptr<Machine> machine =
-      make_trigger_node(**world, **etcd, config, node, threads, processor_time, open_archived_pages(wake),
-                        &chronicle, {knock_through(**world, config), available_memory()});
+  const std::unique_ptr<Machine> machine = make_trigger_node(
+      **world, **etcd, config, node, threads, processor_time, open_archived_pages(wake), &chronicle,
+      {knock_through(**world, config), available_memory(), [] { return stolen_time(); }});
   run_with_note(**world, config, node, keeper.beside(*machine));
   return {};
 }

@@ -34,7 +34,7 @@ class TriggerNode : public Machine {
         colleagues_(world, config, self),
         meter_(processor_time),
         pace_(world.now()),
-        slowness_(world, colleagues_, pace_),
+        slowness_(world, colleagues_, pace_, std::move(host.stolen_time)),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
         context_{
@@ -169,6 +169,7 @@ class TriggerNode : public Machine {
     archive_->step();
     change_role_if_due();
     Instant due = std::min(builders_.step(), pace_.step(context_.world.now()));
+    slowness_.watch();
     if (slowness_.has_slow_paths()) {
       context_.etcd.avoid_own_host();
     }

@@ -6,6 +6,7 @@
 #include "net/knock.h"
 #include "net/register.h"
 #include "net/world.h"
+#include "trigger/election/theft_watch.h"
 #include "trigger/model/chronicle.h"
 #include "trigger/model/step_meter.h"
 
@@ -15,6 +16,7 @@ namespace pluck {
 struct OwnHost {
   Knock knock;
   uint64_t free_memory = 0;  ///< As in TriggerContext.
+  TheftWatch::StolenTime stolen_time;
 };
 
 /// A trigger node, which is in turn a Standby and a Leader. It needs nothing on disk. By default its steps

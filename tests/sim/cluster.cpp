@@ -126,11 +126,12 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
           .value();
     case Role::trigger:
       process.etcd = std::make_unique<SimRegister>(etcd, world);
-      return make_trigger_node(world, *process.etcd, config, node,
-                               shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
-                               [&world] { return world.processor_time(); },
-                               std::make_unique<FolderPagesModel>(*archive), nullptr,
-                               {knock_from(world, network)});
+      return make_trigger_node(
+          world, *process.etcd, config, node,
+          shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
+          [&world] { return world.processor_time(); }, std::make_unique<FolderPagesModel>(*archive), nullptr,
+          {.knock = knock_from(world, network),
+           .stolen_time = [this, &node] { return stolen_time ? stolen_time(node) : std::nullopt; }});
     case Role::builder:
       // In a third of the trials the builders go without rings, as they do until they have mapped them.
       return make_builder(world, config, node, [this](uint32_t readout) {

@@ -54,6 +54,8 @@ class Cluster {
   std::optional<uint32_t> shard_threads;
   /// Hears of each node as it starts.
   std::function<void(const Node&)> on_start;
+  /// What a trigger node reads of its machine's stolen time.
+  std::function<std::optional<Duration>(const Node&)> stolen_time;
 
  private:
   struct Process {

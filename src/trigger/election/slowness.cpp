@@ -8,6 +8,10 @@ constexpr double least_gain = 1.5;
 /// Of two threads on one machine, one may share a core for a while, and so get half as much as the other.
 constexpr double least_gain_on_one_machine = 2.25;
 constexpr double whole_core = 0.95;
+/// Of the cores. With this much stolen, commits take twice as long.
+constexpr double sick_theft = 0.3;
+/// A standby has less work, and so less that can be stolen.
+constexpr double harmless_theft = 0.06;
 /// A node that has just started has had no time to be held up.
 constexpr Duration time_to_be_known = 2s;
 constexpr Duration lately = 1s;
@@ -33,7 +37,28 @@ std::optional<Slowness::Verdict> Slowness::judge() {
       return judge_audition(*best);
     }
   }
-  return judge_paths();
+  const std::optional<Verdict> verdict = judge_paths();
+  return verdict ? verdict : judge_theft();
+}
+
+std::optional<Slowness::Verdict> Slowness::judge_theft() const {
+  const double own = theft_.least().value_or(0);
+  if (own < sick_theft) {
+    return std::nullopt;
+  }
+  const Colleagues::Colleague* const best = colleagues_.best([this](const Colleagues::Colleague& colleague) {
+    const MachinePace& pace = colleague.fitness.pace;
+    return pace.is_willing && pace.stolen.value_or(1) <= harmless_theft &&
+           has_few_hold_ups(pace, HoldUps::many) && !shares_machine(colleague);
+  });
+  if (best == nullptr) {
+    return std::nullopt;
+  }
+  return Verdict{best, fmt::format("{:.0f}% of this machine's cores are stolen", 100 * own)};
+}
+
+bool Slowness::shares_machine(const Colleagues::Colleague& colleague) const {
+  return colleague.shares_host || (boot_ != 0 && colleague.fitness.pace.boot == boot_);
 }
 
 bool Slowness::has_slow_paths() const {
@@ -80,12 +105,11 @@ std::optional<Slowness::Verdict> Slowness::judge_audition(const Colleagues::Coll
 
 bool Slowness::gets_more_time(const Colleagues::Colleague& colleague) const {
   const Audition& audition = colleague.fitness.pace.audition;
-  const bool shares_machine = colleague.shares_host || (boot_ != 0 && colleague.fitness.pace.boot == boot_);
-  const double gain = shares_machine ? least_gain_on_one_machine : least_gain;
+  const double gain = shares_machine(colleague) ? least_gain_on_one_machine : least_gain;
   const double loss = pace_.lasting_loss();
   // This node's threads may share an allowance that the audition has had to itself.
-  const bool has_more_cores =
-      audition.cores >= least_gain * pace_.cores() || (!shares_machine && audition.cores >= whole_core);
+  const bool has_more_cores = audition.cores >= least_gain * pace_.cores() ||
+                              (!shares_machine(colleague) && audition.cores >= whole_core);
   return has_more_cores && 1 - audition.loss >= gain * (1 - loss) && least_gain * audition.loss <= loss;
 }
 
@@ -112,7 +136,8 @@ MachinePace Slowness::own() const {
           .boot = boot_,
           .halts = pace_.halts().at(now),
           .path_hold_ups = colleagues_.path_hold_ups_so_far(),
-          .audition = pace_.audition()};
+          .audition = pace_.audition(),
+          .stolen = theft_.most()};
 }
 
 }  // namespace pluck

@@ -5,6 +5,7 @@
 
 #include "trigger/election/colleagues.h"
 #include "trigger/election/own_pace.h"
+#include "trigger/election/theft_watch.h"
 
 namespace pluck {
 
@@ -15,6 +16,7 @@ namespace pluck {
 /// | is held up on both of its paths    | few hold-ups of either kind                                  |
 /// | keeps halting                      | the same, and not have starved in an audition                |
 /// | starves                            | got much more time in an audition than this node did by then |
+/// | keeps having its cores stolen      | another machine, next to none stolen, and few hold-ups       |
 ///
 /// Only what goes on happening counts, and all three nodes measure the same things at the same time. So
 /// nothing moves under overload, or when all are slow. Some slowness follows the lead all the same, as when
@@ -28,8 +30,16 @@ class Slowness {
     bool blames_network = false;
   };
 
-  Slowness(World& world, const Colleagues& colleagues, const OwnPace& pace)
-      : world_(world), colleagues_(colleagues), pace_(pace), started_at_(world.now()) {}
+  Slowness(World& world, const Colleagues& colleagues, const OwnPace& pace,
+           TheftWatch::StolenTime stolen_time = {})
+      : world_(world),
+        colleagues_(colleagues),
+        pace_(pace),
+        theft_(std::move(stolen_time)),
+        started_at_(world.now()) {}
+
+  /// Call it in each step.
+  void watch() { theft_.step(world_.now()); }
 
   /// Call it in each step while this node leads.
   std::optional<Verdict> judge();
@@ -53,13 +63,16 @@ class Slowness {
   };
 
   std::optional<Verdict> judge_paths();
+  std::optional<Verdict> judge_theft() const;
   std::optional<Verdict> judge_audition(const Colleagues::Colleague& colleague) const;
+  bool shares_machine(const Colleagues::Colleague& colleague) const;
   bool gets_more_time(const Colleagues::Colleague& colleague) const;
   void call_audition_if_due();
 
   World& world_;
   const Colleagues& colleagues_;
   const OwnPace& pace_;
+  TheftWatch theft_;
   Instant started_at_;
   uint64_t boot_ = world_.uptime().boot;
   Instant held_up_since_ = never;  ///< On both paths, many times.

@@ -34,5 +34,15 @@ TEST(Cores, AreCappedByVersionOneOfCgroupsToo) {
   EXPECT_EQ(available_cores(root.path()), 1);
 }
 
+TEST(Cores, StolenTimeIsThatOfTheAverageCore) {
+  const TemporaryFolder root;
+  EXPECT_EQ(stolen_time(root.path()), std::nullopt);
+  const std::string cores = "cpu0 1 1 1 1 1 1 1 600 0 0\ncpu1 1 1 1 1 1 1 1 0 0 0\nintr 5\n";
+  root.write("proc/stat", "cpu  2 2 2 2 2 2 2 600 7 7\n" + cores);
+  EXPECT_EQ(stolen_time(root.path()), 3s);
+  root.write("proc/stat", "cpu  2 2 2 2\n" + cores);
+  EXPECT_EQ(stolen_time(root.path()), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pluck
