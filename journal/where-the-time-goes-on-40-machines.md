@@ -43,6 +43,8 @@ The seconds' p99 was at most 380 ms while etcd and the leader restarted, and ove
 
 ## What to do next
 
+[A later entry](whom-to-pull-from.md) shows what came of this.
+
 - A group with four sick hosts has six others to carry them. Let builders of other groups stand in, or let several hosts answer one builder until packets are lost.
 - Move the lead off a machine that has a third of its cores stolen, while a standby's has none.
 - Let the model wait for its links, and run it for as long as Pluck.

@@ -96,7 +96,7 @@ uint32_t Batches::choose_helper(uint64_t request) {
     return part.first_builder;
   }
   pulled = open_.contains(pulled) ? pulled : request;
-  return sites_.stand_in_for(part.first_builder, part.job.relieved, part.job.number.value);
+  return sites_.stand_in_for(part.first_builder, part.job);
 }
 
 /// A stand-in that has made its own part is only waiting for a slow host, which must not send its bytes

@@ -113,7 +113,7 @@ class Builder : public Machine {
         !has_small_parts(job, sites_, detector_)) {
       world_.close(leader);
     } else {
-      blobs_->spare(sites_.storage_beside(job.relieved), job.unheard);
+      blobs_->spare(sites_.storage_on_slow_hosts(job), job.unheard);
       join_ranges(job);  // Once, instead of in each part.
       batches_.start(leader, std::move(job));
     }
@@ -126,7 +126,7 @@ class Builder : public Machine {
     if (!is_sensible(order.job, detector_) || bytes_of(order.job, detector_) > max_part_bytes) {
       world_.close(builder);
     } else if (maker_.is_able()) {
-      blobs_->spare(sites_.storage_beside(order.job.relieved), order.job.unheard);
+      blobs_->spare(sites_.storage_on_slow_hosts(order.job), order.job.unheard);
       maker_.make({std::move(order.job), [this, builder] { return world_.is_open(builder); }, answer});
     } else {
       answer(not_made(order.job.only, self_));

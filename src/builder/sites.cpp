@@ -60,7 +60,9 @@ std::map<uint32_t, RangeSet<LinkId>> Sites::cut(const Job& job) const {
   return sites;
 }
 
-std::vector<StorageId> Sites::storage_beside(const RangeSet<uint32_t>& builders) const {
+std::vector<StorageId> Sites::storage_on_slow_hosts(const Job& job) const {
+  RangeSet<uint32_t> builders = job.relieved;
+  builders.add(job.spared);
   std::vector<StorageId> nodes;
   for (const Range<uint32_t> range : builders.ranges) {
     for (uint32_t builder = range.begin; builder < std::min<size_t>(range.end, storage_.size()); ++builder) {
@@ -70,11 +72,15 @@ std::vector<StorageId> Sites::storage_beside(const RangeSet<uint32_t>& builders)
   return nodes;
 }
 
-uint32_t Sites::stand_in_for(uint32_t builder, const RangeSet<uint32_t>& relieved, uint64_t turn) const {
+uint32_t Sites::stand_in_for(uint32_t builder, const Job& job) const {
   std::vector<uint32_t> slow;
   std::vector<uint32_t> well{self_};
   for (const uint32_t neighbour : neighbour_builders_) {
-    (relieved.contains(neighbour) ? slow : well).push_back(neighbour);
+    if (job.relieved.contains(neighbour)) {
+      slow.push_back(neighbour);
+    } else if (!job.spared.contains(neighbour)) {
+      well.push_back(neighbour);
+    }
   }
   const auto rank = std::ranges::find(slow, builder);
   if (rank == slow.end()) {
@@ -85,7 +91,7 @@ uint32_t Sites::stand_in_for(uint32_t builder, const RangeSet<uint32_t>& relieve
   for (size_t place = (rank - slow.begin()) % well.size(); place < well.size(); place += slow.size()) {
     team.push_back(well[place]);
   }
-  return std::ranges::binary_search(team, self_) ? self_ : team[turn % team.size()];
+  return std::ranges::binary_search(team, self_) ? self_ : team[job.number.value % team.size()];
 }
 
 uint32_t Sites::builder_for(uint32_t site, uint64_t turn) const {

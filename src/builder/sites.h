@@ -23,11 +23,12 @@ class Sites {
 
   /// Who is to pull the samples of a relieved builder's host. Each of the others stands in for only one such
   /// host while there are enough of them, and all builders agree on which. So the stalls of two slow hosts do
-  /// not add up, and their replies do not meet at one port. This builder is the first choice.
-  uint32_t stand_in_for(uint32_t builder, const RangeSet<uint32_t>& relieved, uint64_t turn) const;
+  /// not add up, and their replies do not meet at one port. This builder is the first choice, and a spared
+  /// one none.
+  uint32_t stand_in_for(uint32_t builder, const Job& job) const;
 
-  /// The storage nodes on the hosts of these builders.
-  std::vector<StorageId> storage_beside(const RangeSet<uint32_t>& builders) const;
+  /// The storage nodes on the hosts of the builders that the job names as slow.
+  std::vector<StorageId> storage_on_slow_hosts(const Job& job) const;
 
   /// The nodes on this builder's host and on the hosts that share a module with it.
   std::span<const uint32_t> neighbour_readouts() const { return neighbour_readouts_; }

@@ -37,7 +37,8 @@ class SickHosts : public Scenario {
     std::map<uint32_t, int> pages;
     std::vector<JobDone> reports;
     RangeSet<uint32_t> relieved;
-    uint32_t last_builder = 0;  ///< That got a job.
+    std::set<uint32_t> builders;  ///< That got a job.
+    uint32_t last_builder = 0;
     Duration longest_lag{};
   };
 
@@ -87,7 +88,7 @@ class SickHosts : public Scenario {
   void note(const Node& from, const Node& to, const Message& message) {
     dispatch<Job>(message, [&](const Job& job) {
       seen.relieved.add(job.relieved);
-      seen.last_builder = to.index;
+      seen.builders.insert(seen.last_builder = to.index);
     });
     dispatch<JobDone>(message, [&](JobDone done) {
       for (const Part& part : done.parts) {
@@ -110,12 +111,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SickHosts, testing::Values(1, 2, 3), testing::Pr
 
 TEST_P(SickHosts, EachBuilderPullsFromOnlyOneAndTheirSamplesLeaveOnce) {
   Trial& trial = begin_watching();
-  for (const uint32_t host : {1, 4, 6}) {
-    sicken(trial, host, 20ms);
-  }
+  sicken(trial, 1, 20ms);
+  sicken(trial, 4, 8ms);
+  sicken(trial, 6, 20ms);
   longest_wait(play(trial, 600ms));
   longest_wait(play(trial, 1s));
-  EXPECT_THAT(seen.pulls, testing::ElementsAre(testing::Key(1), testing::Key(4), testing::Key(6)));
+  EXPECT_THAT(seen.pulls, testing::ElementsAre(testing::Key(1), testing::Key(6)));
+  EXPECT_FALSE(seen.sources.contains(4)) << "the third is spared, so it stands in for nobody";
+  EXPECT_FALSE(seen.builders.contains(4));
   for (const auto& [readout, pulls] : seen.pulls) {
     EXPECT_EQ(pulls, seen.reports.size());
   }
@@ -200,25 +203,30 @@ TEST_P(SickHosts, AStandInThatFailsCostsLittleTimeAndNoSample) {
 
 TEST_P(SickHosts, TheLossOfAnyConnectionToOneIsNoticedAtOnce) {
   Trial& trial = begin_watching();
-  for (const uint32_t host : {1, 4, 6}) {
-    sicken(trial, host, 20ms);
-  }
+  sicken(trial, 1, 20ms);
+  sicken(trial, 6, 20ms);
   longest_wait(play(trial, 1s));
-  // The third relieved host has only this stand-in.
-  SimWorld& stand_in = trial.cluster.world(trial.node(Role::builder, 3));
+  const uint32_t builder = 2;  // One of those that stand in for host 6.
+  SimWorld& stand_in = trial.cluster.world(trial.node(Role::builder, builder));
   const NodeId source = trial.node(Role::readout, 6).id;
   const auto are_open = [&](std::initializer_list<uint32_t> lines) {
     return std::ranges::count_if(lines,
                                  [&](uint32_t line) { return stand_in.is_open(peer_of(source, line)); });
   };
   ASSERT_EQ(are_open({0, 1, 2, 3}), 4);
+  const Attempt* attempt = nullptr;
   seen = {};
-  const Attempt& attempt = trial.submit(decision(module(0), -50ms));
-  trial.await("the pull", [this] { return seen.pulls.contains(6); });
+  for (int tries = 0; tries < 8 && !seen.sources.contains(builder); ++tries) {
+    longest_wait(attempt != nullptr ? std::vector{attempt} : std::vector<const Attempt*>());
+    seen = {};
+    attempt = &trial.submit(decision(module(0), -50ms));
+    trial.await("the pull", [this] { return seen.pulls.contains(6); });
+  }
+  ASSERT_THAT(seen.sources[builder], testing::ElementsAre(6));
   stand_in.close(peer_of(source, 2));
   trial.run_for(100us);
   EXPECT_EQ(are_open({1, 3}), 0) << "no reply may come for a request that was handed back";
-  EXPECT_LT(longest_wait({&attempt}), 400ms);
+  EXPECT_LT(longest_wait({attempt}), 400ms);
 }
 
 TEST_P(SickHosts, AStorageNodeThatAnswersSlowlyGetsNoCopiesUntilItIsQuickAgain) {

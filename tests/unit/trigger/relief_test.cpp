@@ -1,7 +1,9 @@
 #include "trigger/shard/dispatch/relief.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 namespace pluck {
@@ -32,6 +34,29 @@ class Reliefs : public testing::Test {
       relief.count_batch(group, JobClass::normal, parts, now);
     }
     return late;
+  }
+
+  /// What a host's part takes if it makes it itself, and if it is pulled. The others' take 10 ms.
+  using Times = std::map<uint32_t, std::pair<Duration, Duration>>;
+  /// Returns how many parts were pulled from each.
+  std::map<uint32_t, int> run_timed(Duration length, const Times& times) {
+    std::map<uint32_t, int> pulls;
+    for (const Instant end = now + length; now < end; now += tick) {
+      relief.review(now);
+      const Job job{.relieved = relief.relieved()};
+      std::vector<Part> parts;
+      for (const uint32_t builder : group.builders) {
+        const auto [own, pulled] =
+            times.contains(builder) ? times.at(builder) : Times::mapped_type(10ms, 10ms);
+        parts.push_back({.builder = builder, .whole_time = job.relieved.contains(builder) ? pulled : own});
+        if (job.relieved.contains(builder)) {
+          ++pulls[builder];
+        }
+      }
+      relief.note_times(group, job, parts);
+      relief.count_batch(group, JobClass::normal, parts, now);
+    }
+    return pulls;
   }
 
   ReadoutGroup group;
@@ -69,6 +94,42 @@ TEST_F(Reliefs, ShortStallsRelieveNobody) {
 TEST_F(Reliefs, AtMostTwoFifthsOfAGroupAreRelieved) {
   run_for(1s, {1, 2, 3, 4, 5, 6});
   EXPECT_EQ(length_of(relief.relieved()), 4);
+}
+
+TEST_F(Reliefs, OnlyTheTwoSlowestArePulledFrom) {
+  Times times{{1, {30ms, 20ms}}, {2, {80ms, 30ms}}, {5, {40ms, 20ms}}, {8, {70ms, 30ms}}};
+  run_timed(3s, times);
+  EXPECT_THAT(run_timed(2s, times), testing::ElementsAre(std::pair(2, 200), std::pair(8, 200)));
+  EXPECT_EQ(length_of(relief.spared()), 2);
+
+  times[1].first = 99ms;
+  run_timed(500ms, times);
+  EXPECT_THAT(run_timed(2s, times), testing::ElementsAre(std::pair(1, 200), std::pair(2, 200)));
+
+  run_timed(10s, {});
+  EXPECT_TRUE(relief.spared().empty());
+}
+
+TEST_F(Reliefs, AnyWhoseOwnPartsTakeVeryLongIsPulledFrom) {
+  const Times times{{1, {300ms, 20ms}}, {2, {900ms, 300ms}}, {5, {400ms, 20ms}}, {8, {30ms, 20ms}}};
+  run_timed(3s, times);
+  EXPECT_THAT(run_timed(2s, times),
+              testing::ElementsAre(std::pair(1, 200), std::pair(2, 200), std::pair(5, 200)));
+}
+
+TEST_F(Reliefs, OneThatCannotKeepUpWithPullsMakesItsOwnParts) {
+  const Times times{{1, {120ms, 600ms}}};
+  run_timed(3s, times);
+  EXPECT_THAT(run_timed(2s, times), testing::IsEmpty());
+  EXPECT_TRUE(relief.spared().contains(1));
+}
+
+TEST_F(Reliefs, OneThatHasFailedIsPulledFromWhateverItsTimes) {
+  const Times times{{1, {30ms, 600ms}}, {2, {80ms, 30ms}}, {8, {70ms, 30ms}}};
+  run_timed(3s, times);
+  ASSERT_TRUE(relief.spared().contains(1));
+  relief.relieve(1, now);
+  EXPECT_EQ(run_timed(1s, times)[1], 100);
 }
 
 TEST_F(Reliefs, APartIsSlowByTheTimesOfTheOthersInItsBatch) {

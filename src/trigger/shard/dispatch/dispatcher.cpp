@@ -166,7 +166,7 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
   }
   const auto cost = [&](uint32_t builder) {
     return std::tuple(watch_.count_unreached(builder, sources), std::ranges::count(order.failed_at, builder),
-                      relief_.relieved().contains(builder),
+                      relief_.resting().contains(builder),
                       builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),
                       builder <= last_chosen_[order.group]);
   };
@@ -236,7 +236,7 @@ bool Dispatcher::is_stuck(Builder& builder, Instant now) const {
 }
 
 void Dispatcher::note_failure(uint32_t builder) {
-  if (++builders_[builder].failures >= failures_until_relief && !relief_.relieved().contains(builder)) {
+  if (++builders_[builder].failures >= failures_until_relief) {
     relief_.relieve(builder, world_.now());
   }
 }
@@ -292,6 +292,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
     prefetch(wanted.ranges.data(), wanted.ranges.size());
   }
   job.relieved = relief_.relieved();
+  job.spared = relief_.spared();
   job.relieved.add(deliveries_.builders_to_avoid(open.order));
   budget.spend(work_on_links(open.order));
   const Bytes padding = deliveries_.padding_for(open.order);
@@ -362,6 +363,7 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   const std::optional<uint32_t> builder = open_.at(report.number).builder;
   Order order = remove(report.number);
   std::ranges::for_each(report.parts, &Part::limit_times);
+  relief_.note_times(groups_[order.group], order.job, report.parts);
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
   // load.
   if (queues_[order.group][order.job.job_class].waiting.empty()) {
