@@ -12,6 +12,8 @@ namespace {
 /// Slices of about 17 ms.
 constexpr int slice_bits = 24;
 constexpr Limit most_doubted_ranges{"doubted ranges of keys", 256, 2};
+/// 300 MB, or all of the usual retention at 700 kHz. One retry without an entry costs two pages of the log.
+constexpr Limit most_entries{"entries of saved keys", 1U << 23};
 
 int64_t slice_of(DetectorTime t) {
   return nanoseconds(t) >> slice_bits;
@@ -83,6 +85,10 @@ void KeyIndex::Slice::drop_entries() {
   decltype(twins)().swap(twins);
 }
 
+size_t KeyIndex::usual_room() {
+  return most_entries();
+}
+
 KeyIndex::Slice* KeyIndex::find_slice(DetectorTime t) {
   Shortcut& shortcut = shortcut_to(slice_of(t));
   if (shortcut.first != slice_of(t) || shortcut.second == nullptr) [[unlikely]] {
@@ -145,6 +151,7 @@ void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint
     slice.twins.emplace(id.hash, entry);
   }
   ++slice.unsaved;
+  ++entries_;
 }
 
 [[gnu::flatten]] bool KeyIndex::add_if_surely_new(const DecisionId& id, TriggerId trigger,
@@ -155,6 +162,7 @@ void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint
   Slice& slice = open_slice(id.t);
   const bool is_new = slice.add_first(id.hash, {trigger, fingerprint >> 1});
   slice.unsaved += is_new ? 1 : 0;
+  entries_ += is_new ? 1 : 0;
   return is_new;
 }
 
@@ -171,14 +179,16 @@ void KeyIndex::mark_saved(const DecisionId& id, bool complete) {
 void KeyIndex::give_up(const DecisionId& id) {
   Slice& slice = *find_slice(id.t);
   --slice.unsaved;
+  entries_ -= slice.size();
   const uint32_t place = std::exchange(slice.places.at(trace_of(id.hash)), Slice::no_place);
   if (place >= slice.first_place) {
     slice.twins.insert(slice.entries[place - slice.first_place]);
   }
   slice.twins.erase(id.hash);
+  entries_ += slice.size();
 }
 
-void KeyIndex::forget(DetectorTime now, Duration retention) {
+void KeyIndex::forget(DetectorTime now, Duration retention, size_t room) {
   const DetectorTime before = std::exchange(now_, now).value_or(now);
   elapsed_ += std::clamp(now, before, before + 2 * retention) - before;
   auto next = slices_.lower_bound(sweep_from_);
@@ -190,8 +200,10 @@ void KeyIndex::forget(DetectorTime now, Duration retention) {
     if (slice.unsaved == 0 && age > retention) {
       doubted_.add(times_of(place->first));
       shortcut_to(place->first) = {};
+      entries_ -= slice.size();
       slices_.erase(place);
-    } else if (slice.unsaved == 0 && age > retention / 4) {
+    } else if (slice.unsaved == 0 && age > retention / 4 && entries_ > room) {
+      entries_ -= slice.size();
       slice.drop_entries();
     }
   }

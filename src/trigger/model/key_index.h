@@ -23,10 +23,11 @@ inline Duration key_retention(const Config& config) {
 
 /// The recently accepted decisions, for recognising retries (T3).
 ///
-/// It has an entry for every unsaved decision, and for the latest saved ones. Of other recent ones it keeps
-/// 32 bits, which is enough to tell that nearly every new decision is new. The rest are looked up in the
-/// committed log. All is kept in slices of time: the slice in use stays in the processor's cache, and
-/// forgetting drops a slice's entries, and later all of it, at a cost that does not depend on its size.
+/// It has an entry for every unsaved decision, and for the recent saved ones as far as it has room. Of the
+/// others it keeps 32 bits, which is enough to tell that nearly every new decision is new. The rest are
+/// looked up in the committed log. All is kept in slices of time: the slice in use stays in the processor's
+/// cache, and forgetting drops a slice's entries, and later all of it, at a cost that does not depend on its
+/// size.
 ///
 /// A slice ages from when it came into use, and only the times of dropped slices are in doubt. So a clock
 /// that is wrong or jumps neither fills the memory nor sends every new decision to the log.
@@ -61,10 +62,13 @@ class KeyIndex {
   /// Decisions with these times may have been accepted without being added.
   void doubt(const RangeSet<DetectorTime>& times) { doubted_.add(times); }
 
-  /// Entries of saved decisions last for a quarter of `retention`, and their traces for all of it.
-  void forget(DetectorTime now, Duration retention);
+  /// Saved decisions last for `retention`. While there are more entries than `room`, the oldest shrink to
+  /// traces, but none in the first quarter of that time.
+  void forget(DetectorTime now, Duration retention, size_t room = usual_room());
 
  private:
+  static size_t usual_room();
+
   static constexpr size_t most_shortcuts = 1024;
 
   struct Slice {
@@ -83,6 +87,7 @@ class KeyIndex {
     Entry* find(DecisionId::Hash hash);
     /// False, and nothing is added, if it has the trace already.
     bool add_first(DecisionId::Hash hash, Entry entry);
+    size_t size() const { return entries.size() + twins.size(); }
     void drop_entries();
   };
 
@@ -100,6 +105,7 @@ class KeyIndex {
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   int64_t sweep_from_ = INT64_MIN;  ///< The slice at which forget() ran out of its budget.
+  size_t entries_ = 0;              ///< Of all slices.
   /// Late decisions come for all slices of the buffer in turn.
   std::vector<Shortcut> shortcuts_ = std::vector<Shortcut>(most_shortcuts);
 };

@@ -5,6 +5,7 @@
 namespace pluck {
 namespace {
 
+constexpr size_t no_room = 0;
 const Decision decision{
     "a", detector_time(5'000'000'000), 10ns, 40ns, "", ListedModules{{ModuleId{3}, ModuleId{9}}}};
 
@@ -31,7 +32,7 @@ TEST(KeyIndex, NeverTakesTheTraceOfAnAcceptedDecisionForNew) {
   keys.add(id, TriggerId{7}, fingerprint_of(decision));
   keys.mark_saved(id, true);
   for (const Duration age : {0s, 4s}) {
-    keys.forget(decision.t + age, 12s);
+    keys.forget(decision.t + age, 12s, no_room);
     EXPECT_FALSE(keys.is_surely_new(id.t, trace));
     EXPECT_TRUE(keys.is_surely_new(id.t, trace + 1));
   }
@@ -44,15 +45,29 @@ TEST(KeyIndex, TellsNewDecisionsFromThoseWhoseEntriesAreGone) {
   const DecisionId id = DecisionId::of(decision);
   keys.add(id, TriggerId{7}, fingerprint_of(decision));
   keys.mark_saved(id, true);
-  keys.forget(decision.t + 2s, 12s);
+  keys.forget(decision.t + 2s, 12s, no_room);
   EXPECT_NE(keys.find(id), nullptr);
-  keys.forget(decision.t + 4s, 12s);
+  keys.forget(decision.t + 4s, 12s, no_room);
   EXPECT_EQ(keys.find(id), nullptr);
   EXPECT_FALSE(keys.rules_out(id));
 
   Decision other = decision;
   other.key = "b";
   EXPECT_TRUE(keys.rules_out(DecisionId::of(other)));
+}
+
+TEST(KeyIndex, KeepsEntriesForAllOfTheRetentionAndDropsTheOldestForRoom) {
+  KeyIndex keys;
+  const auto id_of = [](int64_t number) { return DecisionId{decision.t + 100ms * number, {number, number}}; };
+  for (int64_t number = 0; number < 400; ++number) {
+    const size_t room = number < 200 ? 1000 : 60;
+    keys.add(id_of(number), TriggerId{static_cast<uint64_t>(number) + 1}, 0);
+    number % 7 == 3 ? keys.give_up(id_of(number)) : keys.mark_saved(id_of(number), true);
+    keys.forget(id_of(number).t, 12s, room);
+    const int64_t oldest = number - (number < 200 ? 118 : 58);
+    ASSERT_TRUE(oldest < 0 || oldest % 7 == 3 || keys.find(id_of(oldest)) != nullptr) << number;
+    ASSERT_EQ(keys.find(id_of(oldest - 6)), nullptr) << number;
+  }
 }
 
 TEST(KeyIndex, TellsDecisionsWithOneTraceApart) {
@@ -82,7 +97,7 @@ TEST(KeyIndex, TakesNothingForNewThatItHasHadOrDoubts) {
   const DecisionId later{id.t, {1, 1}};
   EXPECT_TRUE(keys.add_if_surely_new(id, TriggerId{7}, 0));
   keys.mark_saved(id, true);
-  keys.forget(decision.t + 4s, 12s);
+  keys.forget(decision.t + 4s, 12s, no_room);
   EXPECT_FALSE(keys.add_if_surely_new(id, TriggerId{8}, 0));
   EXPECT_TRUE(keys.add_if_surely_new(later, TriggerId{8}, 0));
   EXPECT_EQ(keys.find(id), nullptr);
@@ -106,7 +121,7 @@ TEST(KeyIndex, AgesEntriesAsFastAsTheyCome) {
     keys.add(id_of(number), TriggerId{number + 1}, 0);
     keys.mark_saved(id_of(number), true);
     if (number % per_step == 0) {
-      keys.forget(id_of(number).t, 16 * step);
+      keys.forget(id_of(number).t, 16 * step, no_room);
     }
   }
   EXPECT_EQ(keys.find(id_of(9 * per_step)), nullptr);
