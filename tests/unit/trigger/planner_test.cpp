@@ -275,6 +275,68 @@ TEST_F(PlannerTest, OnlyLongWindowsWithMuchCompanyGetListsOfTheirOwn) {
   EXPECT_EQ(lists_for(100), 2);
 }
 
+TEST_F(PlannerTest, LongWindowsOnModulesOfTheSameJobsHaveOneList) {
+  share_long_windows();
+  const SampleIndex start{now_.time_since_epoch() / 1us - 100'000};
+  std::vector<Order> orders;
+  for (SampleIndex begin = start; begin < start + 21'000; begin = begin + 3000) {
+    wish({begin, begin + 3000}, {ModuleId{0}, ModuleId{2}});
+    std::ranges::copy(run(), std::back_inserter(orders));
+  }
+  wish({start, start + 21'000}, {ModuleId{0}, ModuleId{2}});
+  EXPECT_TRUE(run().empty());
+  for (const Order& order : orders) {
+    report(order, 2);
+  }
+  run();
+  const std::vector<PackUse> uses = std::ranges::max(records_, {}, &Record::id).lists;
+  ASSERT_EQ(uses.size(), 2);
+  EXPECT_EQ(uses[0].list, uses[1].list);
+  EXPECT_EQ(uses[0].count, 2 * orders.size());
+}
+
+TEST_F(PlannerTest, LongWindowsShareAListOnlyAsFarAsTheyHaveTheSameJobs) {
+  share_long_windows();
+  const SampleIndex start{now_.time_since_epoch() / 1us - 100'000};
+  std::vector<Order> orders;
+  const auto plan = [&](SampleRange samples, const ModuleList& modules) {
+    wish(samples, modules);
+    std::ranges::copy(run(), std::back_inserter(orders));
+    std::ranges::copy(run(), std::back_inserter(orders));
+  };
+  const auto jobs_of = [&](ModuleId module) {
+    std::set<uint64_t> jobs;
+    for (size_t job = 0; job < orders.size(); ++job) {
+      if (std::ranges::count(orders[job].job.wanted, module, &ModuleRanges::module) > 0) {
+        jobs.insert(job + 1);
+      }
+    }
+    return jobs;
+  };
+  plan({start, start + 1000}, {ModuleId{0}, ModuleId{2}});
+  plan({start + 1000, start + 15'000}, {ModuleId{0}});
+  plan({start + 1000, start + 15'000}, {ModuleId{2}});
+  plan({start + 15'000, start + 21'000}, {ModuleId{0}, ModuleId{2}});
+  plan({start, start + 21'000}, {ModuleId{0}, ModuleId{2}});
+  for (const Order& order : orders) {
+    report(order, 1);
+  }
+  run();
+  const std::vector<PackUse> uses = std::ranges::max(records_, {}, &Record::id).lists;
+  ASSERT_EQ(uses.size(), 2);
+  std::set<std::set<uint64_t>> named;
+  for (const PackUse& use : uses) {
+    std::set<uint64_t> jobs;
+    for (const PackRef& pack : std::span(*use.list).first(use.count)) {
+      const auto [writer, number] = pack.blob.id;
+      jobs.insert(number);
+    }
+    named.insert(jobs);
+  }
+  EXPECT_NE(jobs_of(ModuleId{0}), jobs_of(ModuleId{2}));
+  EXPECT_EQ(named, (std::set{jobs_of(ModuleId{0}), jobs_of(ModuleId{2})}));
+}
+
 TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords) {
   constexpr size_t held = 3 * Budget::for_a_loop / Budget::per_trigger;
   for (size_t i = 0; i < held; ++i) {

@@ -28,18 +28,6 @@ bool awaits_only(Task& task, const SharedLinks& links) {
   return task.awaits_only_those;
 }
 
-/// Of the packs that the task has taken over, only those that the module needs.
-void add_packs_for(ModuleId module, const Task& task, std::vector<PackRef>& packs) {
-  if (task.taken == nullptr) {
-    packs.insert(packs.end(), task.packs->begin(), task.packs->end());
-    return;
-  }
-  packs.insert(packs.end(), task.packs->begin(), task.packs->end() - std::ssize(task.taken->packs));
-  for (const auto& use : std::ranges::equal_range(task.taken->uses, module, {}, &TakenPacks::Use::module)) {
-    packs.push_back(task.taken->packs[use.place]);
-  }
-}
-
 }  // namespace
 
 Recorder::Recorder(const Geometry& detector, size_t groups, Budget& budget)
@@ -240,28 +228,23 @@ void Recorder::try_interim(TriggerId id, const SharedLinks& silent) {
 void Recorder::list_packs(SharedWindow& window) {
   const RowRef row = window.row();
   window.last_round = 0;
-  window.pack_ends.clear();
   window.missing.clear();
-  std::vector<const Task*> tasks;
-  for (const SampleSource& source : row.sources()) {
-    tasks.push_back(static_cast<const Task*>(&source));
+  std::vector<Task*> tasks;
+  for (SampleSource& source : row.sources()) {
+    tasks.push_back(static_cast<Task*>(&source));
   }
   // Each extension of the window may have added the same task.
   absl::flat_hash_set<const Task*> seen(tasks.size());
   std::erase_if(tasks, [&](const Task* task) { return !seen.insert(task).second; });
-  std::ranges::sort(tasks, std::greater{}, &Task::end);
-  std::vector<PackRef> packs;
-  packs.reserve(tasks.size() * (tasks.empty() ? 0 : std::min(tasks.front()->pack_count, 16U)));
   for (const Task* task : tasks) {
-    add_packs_for(window.module, *task, packs);
-    window.pack_ends.resize(packs.size(), task->end);
     if (task->has_gaps) {
       add_gaps(*task, row, detector_, window.missing);
     }
   }
-  budget_.spend(row.sources().size() + packs.size() + window.missing.size());
+  window.listed = WindowPacks(std::move(tasks), window.module);
+  window.packs = window.listed.list();
+  budget_.spend(row.sources().size() + window.packs->size() + window.missing.size());
   merge_gaps(window.missing);
-  window.packs = std::make_shared<const std::vector<PackRef>>(std::move(packs));
 }
 
 void Recorder::finish(SharedWindow& window) {
@@ -298,10 +281,9 @@ void Recorder::add_piece(RowRef row, const SharedLinks& awaited) {
     if (source.is_window) {
       const auto& window = static_cast<const SharedWindow&>(source);
       PLUCK_CHECK(awaited != nullptr || window.is_finished());
-      const auto too_early = std::ranges::lower_bound(window.pack_ends, row.samples().begin, std::greater{});
+      add_use(source, window.listed.needed_from(row.samples().begin), own.place);
       // Putting a list into a page is the leader's work, and is paid for here.
-      budget_.spend(add_use(source, too_early - window.pack_ends.begin(), own.place) ? window.packs->size()
-                                                                                     : 0);
+      budget_.spend(window.listed.is_new_to(round_) ? window.packs->size() : 0);
       if (!window.missing.empty()) {
         add_gaps(window.missing, detector_.links_of(window.module), row.samples(), missing);
       }

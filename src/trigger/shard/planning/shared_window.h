@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "trigger/shard/planning/planned_batch.h"
+#include "trigger/shard/planning/window_packs.h"
 
 namespace pluck {
 
@@ -27,10 +28,9 @@ struct SharedWindow final : SampleSource {
   JobClass job_class = JobClass::normal;  ///< That of its triggers, on modules within their share.
   bool is_closed = false;
 
-  // Once it is finished, or has all but the links `listed_but`. Its `packs` go by descending Task::end, so
-  // that a window that begins later needs only the first.
+  // Once it is finished, or has all but the links `listed_but`.
   SharedLinks listed_but;
-  std::vector<SampleIndex> pack_ends;
+  WindowPacks listed;
   std::vector<Gap> missing;  ///< Merged.
 };
 

@@ -9,6 +9,7 @@
 namespace pluck {
 
 class PlannedBatch;
+struct TaskPacks;
 
 /// One of a batch's uses.
 struct UseRef {
@@ -76,6 +77,7 @@ struct Task final : SampleSource {
   Awaited awaited;
   SharedLinks judged_for;  ///< The last silent links that `awaited` was compared with, and the result.
   bool awaits_only_those = false;
+  std::weak_ptr<TaskPacks> heads;  ///< The last list for a window that begins with this task.
 };
 
 using TaskPtr = boost::intrusive_ptr<Task>;
