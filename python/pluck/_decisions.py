@@ -59,5 +59,7 @@ class Outcome(NamedTuple):
     run: int = 0  # Once accepted, as is `trigger`.
     trigger: int = 0
     complete: bool = False  # Whether it is saved with nothing missing.
-    reason: Literal["invalid", "conflict", "no_run", "paused", "too_large", "too_late", "busy"] | None = None
+    reason: Literal[
+        "invalid", "conflict", "no_run", "paused", "too_large", "too_late", "busy", "prescaled"
+    ] | None = None
     detail: str = ""

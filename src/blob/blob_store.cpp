@@ -124,7 +124,10 @@ class RemoteBlobStore final : public BlobStore {
 
   void keep_room(uint64_t bytes, uint64_t promised) override { view_.keep_room(bytes, promised); }
   void keep_for_dump(DumpReserve reserve) override { view_.keep_for_dump(std::move(reserve)); }
-  uint64_t free_bytes_beside_dump() const override { return view_.free_bytes_beside_dump(); }
+  uint64_t free_bytes_beside_dump() const override {
+    view_.watch_closely();
+    return view_.free_bytes_beside_dump();
+  }
   std::vector<PackRoom> rooms() const override { return view_.pack_rooms(); }
   uint64_t log_room() const override {
     uint64_t least = UINT64_MAX;

@@ -180,9 +180,10 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const bool emptier = !is_page && view_.is_much_emptier(node);
     const uint64_t owed = (owed_by(node, urgency) + put.ref.size) / (emptier ? emptier_node_weight : 1);
     const bool sluggish = !emptier && !view_.is_local(node) && view_.is_sluggish(node);
+    const bool takes_dumps_room = !is_page && view_.ordinary_room(node) < put.ref.size;
     return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared,
-                      shares_rack(node), fuller, duty != LogDuty::control, slow, duty, sluggish, !spares_port,
-                      owed, world_.random());
+                      shares_rack(node), takes_dumps_room, fuller, duty != LogDuty::control, slow, duty,
+                      sluggish, !spares_port, owed, world_.random());
   };
   const bool spares_control = !may_use_control_nodes(put);
   std::optional<StorageId> best;

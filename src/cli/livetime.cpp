@@ -45,6 +45,17 @@ void print_intervals(std::span<const DeadInterval> intervals, Duration clock_off
   }
 }
 
+void print_prescales(std::span<const PrescaleSpell> spells, Duration clock_offset) {
+  if (!spells.empty()) {
+    fmt::print("\n{:<30}  {:>13}  {:>10}  {:>12}  {}\n", "prescale from", "for s", "one in", "from trigger",
+               "type");
+  }
+  for (const auto& [type, factor, during, first_number] : spells) {
+    fmt::print("{}  {:>13.6f}  {:>10}  {:>12}  {}\n", in_utc(during.begin, clock_offset),
+               seconds(during.size()), factor, first_number, printable(type));
+  }
+}
+
 void print_readable(const Livetime& livetime, Duration clock_offset) {
   fmt::print("Run {} {} {:.6f} s{}.\n", livetime.run, livetime.open ? "has lasted" : "lasted",
              seconds(livetime.span.size()), livetime.open ? " so far" : "");
@@ -63,6 +74,7 @@ void print_readable(const Livetime& livetime, Duration clock_offset) {
       print_intervals(*type.intervals, clock_offset);
     }
   }
+  print_prescales(livetime.prescales, clock_offset);
   for (const auto& [link, length] : livetime.excluded_links) {
     fmt::print("Link {} was excluded for {:.6f} s.\n", link, seconds(length));
   }

@@ -38,8 +38,9 @@ class PlayWatcher {
     // Events that scroll by on the same terminal are progress enough.
     if (isatty(STDOUT_FILENO) == 0) {
       const EventCounts& events = progress.events;
-      line_.show(fmt::format("{} sent, {} accepted, {} saved, {} refused", progress.sent, events.accepted,
-                             events.saved, events.refused));
+      line_.show(fmt::format("{} sent, {} accepted, {} saved, {} refused{}", progress.sent, events.accepted,
+                             events.saved, events.refused,
+                             events.prescaled > 0 ? fmt::format(", {} prescaled", events.prescaled) : ""));
     }
   }
 

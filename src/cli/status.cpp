@@ -19,6 +19,7 @@
 #include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
 #include "output/json.h"
+#include "output/type_report.h"
 
 namespace pluck {
 namespace {
@@ -74,6 +75,7 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   }
   json["recording"] = name_of(find_recording(status, config).state);
   json["recent_refusals"] = refusals_json(status, config);
+  json["types"] = status.leader ? types_json(status.trigger->types) : Json();
   json["archived"] = state != nullptr ? Json(archived_records(*state)) : Json();
   const std::optional<ArchiveLag> lag = archive_lag(status, config);
   json["archive"] = lag ? lag->json() : Json();
@@ -160,6 +162,17 @@ void print_slowest(const SlowestHosts& slowest) {
   }
 }
 
+/// One type says no more than the run's counts.
+void print_types(std::span<const TypeCounts> types) {
+  if (types.size() > 1 ||
+      (types.size() == 1 && (types[0].prescale > 1 || types[0].prescaled > 0 || types[0].kept_bytes))) {
+    print_row("Types", "since this leader took over");
+    for (const TypeCounts& counts : types) {
+      print_row("", in_words(counts));
+    }
+  }
+}
+
 /// Neighbours with the same advice share it.
 void print_alarms(std::span<const Alarm> alarms) {
   print_row("Alarms", alarms.empty() ? "none" : fmt::to_string(alarms.size()));
@@ -186,6 +199,7 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
     print_row("Backlog", fmt::format("{:.1f} MB{}", megabytes(leader.backlog_bytes),
                                      leader.busy ? fmt::format(", busy ({})", name_of(*leader.busy)) : ""));
     print_slowest(leader.slowest);
+    print_types(leader.types);
   } else {
     print_row("Leader", status.trigger ? "none: " + status.trigger->activity : "none");
   }

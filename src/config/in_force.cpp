@@ -9,6 +9,7 @@
 #include "config/load.h"
 #include "config/parse.h"
 #include "core/wording.h"
+#include "format/decision.h"
 
 namespace pluck {
 namespace {
@@ -65,6 +66,12 @@ Result<LoadedConfig> find_config(const fs::path& file) {
     config->standing = copy->settled.empty() ? Standing::first_proposal : Standing::proposal;
     if (!copy->settled.empty() || !config->format) {
       config->format = std::max(config->format, copy->config.format);
+    }
+    if (!config->prescales.empty() && format_of(*config) < first_version_with_menu) {
+      return bad_input(
+          "{}: admission.prescales needs format {}, and the cluster has {}; raise cluster.format, or take "
+          "that key out",
+          file.native(), first_version_with_menu, format_of(*config));
     }
     return LoadedConfig{std::move(*config)};
   }

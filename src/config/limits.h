@@ -23,5 +23,7 @@ inline constexpr uint32_t max_builders = 1024;
 inline constexpr uint32_t max_storage_nodes = 1024;
 inline constexpr uint32_t max_hosts = 4096;
 inline constexpr uint32_t max_type_shares = 16;
+inline constexpr uint32_t max_prescales = 64;
+inline constexpr uint32_t max_prescale = 1'000'000'000;
 
 }  // namespace pluck

@@ -23,6 +23,7 @@ constexpr std::array live_keys{
     LiveKeys{"selection.", roles()},
     LiveKeys{installed_key, roles()},
     LiveKeys{spare_key, roles(Role::monitor)},
+    LiveKeys{"admission.prescales.", roles()},
     LiveKeys{"admission.dump_s", roles(Role::monitor)},
     LiveKeys{"admission.", roles(Role::trigger)},
     LiveKeys{"archive.same_filesystem", roles(Role::archiver)},

@@ -17,6 +17,7 @@
 #include "core/number_text.h"
 #include "core/tracks.h"
 #include "core/waveform.h"
+#include "format/configuration.h"
 #include "format/decision.h"
 #include "format/link_packet.h"
 
@@ -193,16 +194,39 @@ void read_selection(Section& section, Config& config) {
   }
 }
 
+void check_type_name(Section& types, const std::string& type) {
+  if (type.empty() || type.size() > max_type_bytes) {
+    types.refuse(type, fmt::format("a type's name has from 1 to {} bytes", max_type_bytes));
+  }
+}
+
+MenuSettings read_menu(Section& admission, const LinkSettings& links) {
+  MenuSettings menu{.dump_length = admission.duration("dump_s", {0s, 300s},
+                                                      links.are_simulated() ? Duration{} : Duration{100s})};
+  Section& prescales = admission.section("prescales");
+  for (const std::string& type : prescales.keys()) {
+    check_type_name(prescales, type);
+    menu.prescales.emplace_back(type, prescales.integer(type, {1, max_prescale}));
+  }
+  std::ranges::sort(menu.prescales, {}, &TypePrescale::type);
+  if (menu.prescales.size() > max_prescales) {
+    admission.refuse("prescales", fmt::format("the limit is {} types", max_prescales));
+  }
+  return menu;
+}
+
 void read_admission(Section& section, Config& config) {
   config.max_wait = section.duration("max_wait_s", {10ms, 1h}, config.max_wait);
-  config.expected_dump =
-      section.duration("dump_s", {0s, 300s}, config.links.are_simulated() ? Duration{} : Duration{100s});
+  MenuSettings menu = read_menu(section, config.links);
+  config.expected_dump = menu.dump_length;
+  config.prescales = std::move(menu.prescales);
+  if (!config.prescales.empty() && format_of(config) < first_version_with_menu) {
+    section.refuse("prescales", "needs format 6; raise cluster.format, or take this key out");
+  }
   Section& shares = section.section("shares");
   double total = 0;
   for (const std::string& type : shares.keys()) {
-    if (type.empty() || type.size() > max_type_bytes) {
-      shares.refuse(type, fmt::format("a type's name has from 1 to {} bytes", max_type_bytes));
-    }
+    check_type_name(shares, type);
     config.shares.push_back({type, shares.number(type, {0.001, 0.99})});
     total += config.shares.back().share;
   }
@@ -323,6 +347,16 @@ std::optional<SelfTriggerSettings> self_trigger_in(std::string_view text, const 
   Document document(text, {});
   const SelfTriggerSettings settings = read_self_trigger(document.root(), alike);
   return document.verdict() ? std::optional(settings) : std::nullopt;
+}
+
+MenuSettings menu_in(std::string_view text, const Config& own) {
+  if (check_nesting(text, {})) {
+    Document document(text, {});
+    if (MenuSettings menu = read_menu(document.root().section("admission"), own.links); document.verdict()) {
+      return menu;
+    }
+  }
+  return {own.prescales, own.expected_dump};
 }
 
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,

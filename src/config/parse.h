@@ -20,6 +20,12 @@ struct ParsedConfig {
   KeyValues values;
 };
 
+/// The keys of [admission] that a leader takes from the log.
+struct MenuSettings {
+  std::vector<TypePrescale> prescales;
+  Duration dump_length{};
+};
+
 Result<std::string> read_config_file(const std::filesystem::path& file);
 
 /// Nodes keep the numbers and ports of `source.places` where they can. `dir` overrides cluster.dir, which
@@ -32,6 +38,8 @@ Result<Duration> clock_offset_in(std::string_view text);
 std::optional<FormatVersion> format_in(std::string_view text);
 /// What its detector.installed leaves out of so many modules. Nothing if that has a mistake.
 std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& detector);
+/// For a text that differs from that of `own` only in live keys. If it has a mistake, `own` counts.
+MenuSettings menu_in(std::string_view text, const Config& own);
 Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
                             const std::optional<std::filesystem::path>& dir = std::nullopt);
 

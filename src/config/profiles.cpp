@@ -79,8 +79,12 @@ base_port = {base_port}
 [admission]
 # A trigger is refused as busy if the backlog ahead of it would take longer than this.
 # max_wait_s = 2
-# Parts of the backlog that only triggers of one type may use.
+# Parts of the backlog and of the disks that only triggers of one type may use. See docs/operate/menu.md.
 # shares = {{ beam = 0.2 }}
+# Of these types, only one decision in so many is taken.
+# prescales = {{ noisy = 100 }}
+# Triggers leave the room for a dump of this length. The default is 100, or 0 with simulated links.
+# dump_s = 100
 
 # Two folders on different disks, to which records move by themselves. See docs/operate/archive.md.
 # [archive]

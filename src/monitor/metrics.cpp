@@ -10,6 +10,7 @@
 #include "monitor/archive_lag.h"
 #include "monitor/trends.h"
 #include "output/dump_report.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {
@@ -132,6 +133,22 @@ void add_network(Families& out, const Node& node, const NetworkCounts& counts) {
   out.add("node_connections", "Its open connections.", counts.connections, labels);
 }
 
+/// A label must be UTF-8, and no type has a name with a space that is not in quotes.
+void add_type(Families& out, const TypeCounts& counts) {
+  const std::string type = !counts.type ? "all others" : counts.type->empty() ? "" : printable(*counts.type);
+  for (const auto& [outcome, count] : {std::pair("accepted", counts.accepted),
+                                       {"refused", counts.refused},
+                                       {"prescaled", counts.prescaled}}) {
+    out.add("decisions_total", "Decisions of this type with this outcome, under this leader.", count,
+            {{"type", type}, {"outcome", outcome}});
+  }
+  out.add("prescale", "One in so many decisions of this type is taken.", counts.prescale, {{"type", type}});
+  if (counts.kept_bytes) {
+    out.add("share_kept_bytes", "The room that the disks still keep for this type.", *counts.kept_bytes,
+            {{"type", type}});
+  }
+}
+
 void add_leader(Families& out, const TriggerStatus& leader) {
   out.add("busy", "1 while triggers are refused on all modules.", leader.busy.has_value());
   out.add("backlog_bytes", "Sample bytes that wait to be saved.", leader.backlog_bytes);
@@ -142,6 +159,9 @@ void add_leader(Families& out, const TriggerStatus& leader) {
     out.add("refusals_total", "Decisions refused for this reason, under this leader.",
             leader.refusals[reason].decisions,
             {{"reason", std::string(name_of(static_cast<RefusalReason>(reason)))}});
+  }
+  for (const TypeCounts& counts : leader.types) {
+    add_type(out, counts);
   }
   for (size_t number = 0; number < leader.modules.size(); ++number) {
     const ModuleStatus& module = leader.modules[number];
@@ -176,6 +196,8 @@ void add_dumps(Families& out, const ClusterStatus& status) {
   if (const std::optional<DumpRoom>& room = status.trigger->dump_room) {
     out.add("dump_room_seconds", "The longest dump of the whole detector that would be accepted.",
             seconds(room->now));
+    out.add("dump_reserved_bytes", "The room that ordinary triggers leave for a dump to come.",
+            room->reserved_bytes);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
 #include "output/json.h"
+#include "output/type_report.h"
 
 namespace pluck {
 namespace {
@@ -194,6 +195,7 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
   const Recording recording = find_recording(status, config);
   return {{"recording", {{"state", name_of(recording.state)}, {"text", recording.text}}},
           {"refusals", refusals_json(status, config)},
+          {"types", types_json(status.leader ? status.trigger->types : std::span<const TypeCounts>())},
           {"buffer_s", seconds(config.buffer)},
           {"clock_offset_ns", config.links.clock_offset.count()},
           {"links_per_module", config.detector.links_per_module},

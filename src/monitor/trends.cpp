@@ -304,7 +304,13 @@ Activity Trends::recent() const {
   return sum;
 }
 
+/// A disk is full for most triggers once only what is kept for a dump and for the shares is free.
 void Trends::read_disks(Instant now, const ClusterStatus& status) {
+  double for_shares = 0;
+  for (const TypeCounts& counts : status.leader ? status.trigger->types : std::span<const TypeCounts>()) {
+    for_shares +=
+        2.0 * static_cast<double>(counts.kept_bytes.value_or(0)) / static_cast<double>(disks_.size());
+  }
   for (const Node& node : config_.nodes_of(Role::storage)) {
     std::deque<DiskReading>& readings = disks_[node.index];
     const std::optional<Report>& report = status.reports.at(node.id.value);
@@ -313,7 +319,8 @@ void Trends::read_disks(Instant now, const ClusterStatus& status) {
       continue;
     }
     const DiskReading reading{now, find_metric(*report, "stored_bytes").value_or(0),
-                              find_metric(*report, "free_bytes").value_or(0)};
+                              find_metric(*report, "free_bytes").value_or(0),
+                              find_metric(*report, "dump_reserved_bytes").value_or(0) + for_shares};
     // After a release, older readings would hide the growth.
     std::erase_if(readings, [&](const DiskReading& old) {
       return old.at < now - disk_span || old.stored > reading.stored;
@@ -385,7 +392,7 @@ std::optional<double> Trends::seconds_until_full(StorageId storage) const {
   }
   const DiskReading& first = disks_[storage.value].front();
   const DiskReading& last = disks_[storage.value].back();
-  return last.free /
+  return std::max(0.0, last.free - last.kept) /
          std::clamp((first.free - last.free) / seconds(last.at - first.at), own_growth, host_growth);
 }
 

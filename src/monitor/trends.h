@@ -101,6 +101,7 @@ class Trends {
     Instant at;
     double stored = 0;
     double free = 0;
+    double kept = 0;  ///< Of `free`.
   };
 
   void judge_silent_polls(const ClusterStatus& status);

@@ -104,7 +104,10 @@ Json dump_room_json(const std::optional<TriggerStatus>& status) {
     return {};
   }
   const DumpRoom& room = *status->dump_room;
-  return {{"now_s", seconds(room.now)}, {"ever_s", seconds(room.ever)}, {"limit", room.limit}};
+  return {{"now_s", seconds(room.now)},
+          {"ever_s", seconds(room.ever)},
+          {"limit", room.limit},
+          {"reserved_bytes", room.reserved_bytes}};
 }
 
 }  // namespace pluck

@@ -59,10 +59,18 @@ std::string livetime_json(const Livetime& livetime) {
   for (const auto& [link, length] : livetime.excluded_links) {
     object["excluded_links"].push_back({{"link", link.value}, {"excluded", length.count()}});
   }
-  // The member is left out if it is empty, since an export compares its object with the one that it has.
+  // These members are left out if they are empty, since an export compares its object with the one that it
+  // has.
   for (const TimeRange outage : livetime.unmeasured_outages) {
     object["unmeasured_outages"].push_back(
         {{"begin", nanoseconds(outage.begin)}, {"end", nanoseconds(outage.end)}});
+  }
+  for (const auto& [type, factor, during, first_number] : livetime.prescales) {
+    object["prescales"].push_back({{"type", type},
+                                   {"prescale", factor},
+                                   {"begin", nanoseconds(during.begin)},
+                                   {"end", nanoseconds(during.end)},
+                                   {"first_trigger", first_number}});
   }
   return json_text(object);
 }

@@ -70,7 +70,7 @@ void EventBatch::add(const DecisionEvent& event, bool has_key) {
 void EventBatch::add_refusal(const DecisionEvent& event) {
   fmt::format_to(fmt::appender(text_), FMT_COMPILE(R"(,"reason":"{}","detail":)"), name_of(event.reason));
   append_json_string(text_, event.detail);
-  ++counts_.refused;
+  ++(event.reason == RefusalReason::prescaled ? counts_.prescaled : counts_.refused);
   if (event.reason == RefusalReason::invalid && counts_.invalid++ == 0) {
     counts_.first_invalid = fmt::format("line {}: {}", event.tag, event.detail);
   }
@@ -103,6 +103,7 @@ void EventPrinter::print(EventBatch& batch) {
     counts_.saved += more.saved;
     counts_.refused += more.refused;
     counts_.invalid += more.invalid;
+    counts_.prescaled += more.prescaled;
     counts_.unknown += more.unknown;
     counts_.lost += more.lost;
   }

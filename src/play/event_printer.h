@@ -14,7 +14,8 @@ struct EventCounts {
   uint64_t accepted = 0;
   uint64_t saved = 0;
   uint64_t refused = 0;
-  uint64_t invalid = 0;  ///< These count as refused too.
+  uint64_t invalid = 0;    ///< These count as refused too.
+  uint64_t prescaled = 0;  ///< These do not.
   uint64_t unknown = 0;
   uint64_t lost = 0;          ///< Those of `unknown` that no retry can settle.
   std::string first_invalid;  ///< Its line and the cause.

@@ -624,6 +624,7 @@ class StorageNode final : public Machine {
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
+    add("dump_reserved_bytes", space_.for_dump());
     add("kept_bytes", space_.kept_bytes());
     add("unwritten_bytes", unwritten_bytes());
     add("written_bytes_total", writer_.written_bytes());

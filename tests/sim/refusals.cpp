@@ -2,6 +2,7 @@
 
 #include "log/dumps.h"
 #include "log/selection.h"
+#include "sim/prescales.h"
 
 namespace pluck::sim {
 namespace {
@@ -106,6 +107,9 @@ bool RefusalChecker::may_be_busy(const Attempt& attempt) const {
   if (attempt.decision.dump) {
     return may_lack_room(attempt) || has_many_dumps(attempt);
   }
+  if (why.starts_with("its type is prescaled")) {
+    return may_be_prescaled(attempt, ledger_);
+  }
   if (why.starts_with("storage ")) {
     return may_lack_room(attempt);
   }
@@ -171,7 +175,7 @@ bool RefusalChecker::is_justified(const Attempt& attempt) const {
     case RefusalReason::busy:
       return may_be_busy(attempt);
     case RefusalReason::prescaled:
-      return false;
+      return may_be_prescaled(attempt, ledger_);
   }
   return false;
 }

@@ -7,6 +7,7 @@ import {find, part, setText} from './dom.js';
 import {followClockOffset} from './format.js';
 import {followHistory} from './history.js';
 import {followFinders} from './live.js';
+import {showMenu} from './menu.js';
 import {showModules} from './modules.js';
 import {showDisks, showNodes} from './nodes.js';
 import {followRuns} from './runs.js';
@@ -16,7 +17,7 @@ import {showAlarms, showFigures} from './summary.js';
 const refreshMs = 1000;
 const views = [
   followClockOffset, showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks,
-  followRun, followRuns, followHistory, followFinders
+  showMenu, followRun, followRuns, followHistory, followFinders
 ];
 
 /** @param {boolean} signedIn */

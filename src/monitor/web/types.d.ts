@@ -103,9 +103,19 @@ interface Overview {
   roles: Array<{name: string, states: string[]}>;
   disks: Disk[];
   archive: {lag_s: number, waiting_bytes: number, waiting_runs: number, free_bytes: number|null}|null;
+  types: TypeCounts[];
   dumps: Dump[];
   dump_room: {now_s: number}|null;
   single_copy_blobs: number|null;
+}
+
+interface TypeCounts {
+  type: string|null;
+  accepted: number;
+  refused: number;
+  prescaled: number;
+  prescale: number;
+  kept_bytes: number|null;
 }
 
 interface Dump {

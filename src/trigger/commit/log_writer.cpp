@@ -460,8 +460,9 @@ Instant LogWriter::write_next_page(Instant now) {
     const bool has_news =
         draft_since_ != never || number <= opening_page_ + 1 || firmly_retired_ != firmly_retired(state_) ||
         (now >= clean_end_lapses_at_ && !is_out_of_touch()) || context_.blobs.awaits_new_page();
-    // On full disks, idle pages would use up the room that stop and release need.
-    if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
+    // On full disks, idle pages would use up the room that a dump, stop and release need.
+    if (!has_news &&
+        (state_.phase == RunPhase::stopped || context_.blobs.free_bytes_beside_dump() < least_free_bytes)) {
       return never;
     }
     const Instant due = last_write_ + (has_news ? pace_.interval() : idle_page_interval);

@@ -24,6 +24,7 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
   }
   if (!proposes && ledger.configured && ledger.configured->shape == in_force_.shape) {
     in_force_ = *ledger.configured;
+    read_menu();
     return;
   }
   // With the entry lost, the latest run's selection is a better guess than a copy that may be older.
@@ -34,6 +35,7 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
     keep_text_at_run_start(*ledger.configured);
   }
   raise_format();
+  read_menu();
   if (proposes || is_new_log || (ledger.configured && ledger.configured->shape != in_force_.shape)) {
     take_installed(ledger);
   }
@@ -82,10 +84,18 @@ Result<> ConfigurationLog::apply(const Reconfigure& command) {
     return failure("this change needs a restart");
   }
   PLUCK_TRY(check_only_grows(uninstalled_by(command.next), uninstalled_by(in_force_), log_.state()));
+  if (!menu_in(command.next.source.text, own_).prescales.empty() &&
+      std::max(log_.state().version, format_in(command.next.source.text).value_or(0)) <
+          first_version_with_menu) {
+    return failure(
+        "nothing was applied, since admission.prescales needs format {0}; set cluster.format to {0}",
+        first_version_with_menu);
+  }
   spdlog::info("an operator has applied a new configuration");
   keep_text_at_run_start(std::exchange(in_force_, command.next));
   in_force_.is_applied = true;
   raise_format();
+  read_menu();
   restate();
   applied_in_ = log_.state().configured_page;
   return {};
@@ -99,6 +109,22 @@ void ConfigurationLog::raise_format() {
   }
 }
 
+void ConfigurationLog::read_menu() {
+  menu_ = in_force_.source.text == own_.source.text ? MenuSettings{own_.prescales, own_.expected_dump}
+                                                    : menu_in(in_force_.source.text, own_);
+  if (log_.state().version < first_version_with_menu) {
+    menu_ = {};
+  }
+}
+
+void ConfigurationLog::log_prescales(DetectorTime at) {
+  const LogState& state = log_.state();
+  if (is_open(state.phase) && state.version >= first_version_with_menu &&
+      (std::exchange(may_have_prescales_, !menu_.prescales.empty()) || !menu_.prescales.empty())) {
+    log_.append({state.run, at, PrescalesChanged{menu_.prescales, state.counts.accepted + 1}});
+  }
+}
+
 void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {
   const std::string& text = earlier.text_at_run_start();
   const bool is_needed = is_open(log_.state().phase) && text != in_force_.source.text;
@@ -107,6 +133,7 @@ void ConfigurationLog::keep_text_at_run_start(const Configured& earlier) {
 
 void ConfigurationLog::begin_run() {
   in_force_.replaced_text.reset();
+  may_have_prescales_ = false;
   set_uninstalled(log_.change_state(), own_.detector, next_uninstalled());
   restate();
 }

@@ -107,18 +107,28 @@ void DeadTimeLog::log_new_arrears(ModuleWatch& modules, Instant now) {
   }
 }
 
+/// A type with a share may have room when the others have none.
+Instant DeadTimeLog::full_for_all_since(const Account& account, const Inhibits& inhibits) const {
+  const auto since = [&](std::optional<std::string> type) {
+    const auto spell = account.spells.find({DeadCause::storage, std::nullopt, std::move(type)});
+    return spell != account.spells.end() && inhibits.contains(spell->first) ? spell->second : never;
+  };
+  Instant for_each = since("");
+  for (const std::string& type : shared_types_) {
+    for_each = std::max(for_each, since(type));
+  }
+  return std::min(since(std::nullopt), for_each);
+}
+
 void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant now) {
   const std::vector<Skip> skips = modules.take_skips();
   bool may_write = true;
   for (auto entry = accounts_.begin(); entry != accounts_.end();) {
     auto& [run, account] = *entry;
     // On full disks each page takes from the room that stop and release need, and no later cause would count.
-    const auto disks_full = std::ranges::find_if(account.spells, [&](const auto& spell) {
-      return spell.first.cause == DeadCause::storage && inhibits.contains(spell.first);
-    });
-    const bool disks_stay_full = disks_full != account.spells.end();
-    const Range<Instant> counted =
-        account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
+    const Instant full_since = full_for_all_since(account, inhibits);
+    const bool disks_stay_full = full_since != never;
+    const Range<Instant> counted = account.span & Range<Instant>{Instant::min(), full_since};
     for (const Skip& skip : skips) {
       if (!skip.known_at) {
         add_skip(run, account, skip, skip.during & counted);

@@ -67,6 +67,7 @@ class DeadTimeLog {
     Instant instant_of(DetectorTime time) const { return Instant{time - origin}; }
   };
 
+  Instant full_for_all_since(const Account& account, const Inhibits& inhibits) const;
   void add_skip(RunNumber run, Account& account, const Skip& skip, Range<Instant> during);
   void update_spells(RunNumber run, Account& account, const Inhibits& inhibits, Instant now);
   void log_skips(RunNumber run, Account& account, Instant now, bool is_closing);

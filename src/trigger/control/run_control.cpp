@@ -26,6 +26,7 @@ std::shared_ptr<const RunSettings> next_settings(const Config& config,
                                                  const ConfigurationLog& configuration) {
   RunSettings settings = settings_of(config);
   settings.selection = configuration.in_force().selection;
+  settings.uninstalled = configuration.next_uninstalled();
   return std::make_shared<RunSettings>(std::move(settings));
 }
 
@@ -133,6 +134,7 @@ void RunControl::restate() {
   if (const LogState& state = log_.state(); is_open() && !state.excluded.empty()) {
     log_.append({state.run, clock_.now(), ExclusionsChanged{state.excluded}});
   }
+  configuration_.log_prescales(clock_.now());
   dead_time_.restate();
 }
 
@@ -363,6 +365,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at, const std::string& co
   state.volumes.records = 0;
   state.cursor = 0;
   state.run_page = page;
+  configuration_.log_prescales(at);
   note_clock_offset(state, context_.config.links.clock_offset);
   // The detector may have shrunk since they were excluded.
   state.excluded.remove({LinkId{context_.config.detector.links()}, LinkId{UINT32_MAX}});
@@ -461,6 +464,7 @@ bool RunControl::is_open() const {
 
 Result<> RunControl::carry_out(const Reconfigure& command, bool /*repeated*/) {
   PLUCK_TRY(configuration_.apply(command));
+  configuration_.log_prescales(clock_.now());
   search_.take_up(configuration_.in_force());
   next_settings_ = next_settings(context_.config, configuration_);
   return {};
@@ -478,6 +482,15 @@ Result<> RunControl::carry_out(const Depart& /*depart*/, bool /*repeated*/) {
 Result<> RunControl::carry_out(SetExcluded set, bool /*repeated*/) {
   if (set.links.empty() || set.links.end.value > context_.config.detector.links()) {
     return failure("the detector has links 0 to {}", context_.config.detector.links() - 1);
+  }
+  if (const RangeSet<LinkId> absent =
+          context_.config.detector.links_of(log_.state().uninstalled) & RangeSet<LinkId>{{set.links}};
+      !set.excluded && !absent.empty()) {
+    return failure(
+        "module {} is not installed; add it to detector.installed, and run `pluck apply` and `pluck run "
+        "roll`, "
+        "which includes its links",
+        context_.config.detector.module_of(absent.ranges.front().begin));
   }
   LogState& state = log_.change_state();
   if (set.excluded) {

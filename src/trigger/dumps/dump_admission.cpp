@@ -1,11 +1,15 @@
 #include "trigger/dumps/dump_admission.h"
 
+#include "trigger/dumps/dump_reserve.h"
+
 namespace pluck {
 namespace {
 
 /// Beyond the buffer. Nearly all of such a window would be a gap.
 constexpr Duration longest_window = 1h;
 constexpr Duration look_interval = 500ms;
+/// The room of a node that begins to answer is offered to triggers at once, reserve and all.
+constexpr Duration look_interval_for_silent = 20ms;
 
 double link_rate(const Geometry& detector) {
   return static_cast<double>(detector.sample_bytes()) / seconds(detector.sample_period);
@@ -21,6 +25,11 @@ std::optional<std::string> lack_in_the_log(const LogState& state) {
   return std::nullopt;
 }
 
+std::string what_would_fit(Duration length) {
+  return length == 0s ? "; no shorter one would fit now"
+                      : fmt::format("; one of {:g} s on these modules would fit now", seconds(length));
+}
+
 }  // namespace
 
 /// While storage is silent its disks are no fuller than before.
@@ -32,7 +41,18 @@ void DumpAdmission::look_at_disks() {
     placed_without_ = log_.committed_state().retired;
     places_ = dump_places(context_.config, placed_without_);
   }
-  next_look_ = context_.world.now() + look_interval;
+  DiskDivision division = divide_disks(
+      rooms_, places_, reserved_length_ > 0s ? rates() : std::vector<double>(), reserved_length_);
+  reserved_bytes_ = division.reserve.bytes;
+  disks_.divide(std::move(division.reserve), division.ordinary_bytes);
+  const bool is_urgent = (reserved_length_ > 0s || !context_.config.shares.empty()) &&
+                         !std::ranges::all_of(rooms_, &PackRoom::answers);
+  next_look_ = context_.world.now() + (is_urgent ? look_interval_for_silent : look_interval);
+}
+
+void DumpAdmission::keep_room_for(Duration length) {
+  reserved_length_ = length;
+  look_at_disks();
 }
 
 void DumpAdmission::review() {
@@ -135,12 +155,15 @@ std::optional<Refusal> DumpAdmission::check(OpenDump dump, DetectorTime now) {
   }
   look_at_disks();
   const DumpCapacity present = capacity();
-  std::optional<std::string> lack = present.lack_for(demand_of(dump, now, true));
+  const DumpDemand demand = demand_of(dump, now, true);
+  std::optional<std::string> lack = present.lack_for(demand);
+  const std::string advice =
+      lack && !lack_in_the_log(state) ? what_would_fit(present.longest_like(demand)) : "";
   if (auto for_good =
           lack ? present.at_best().lack_for(demand_of(std::move(dump), now, false)) : std::nullopt) {
-    return Refusal{RefusalReason::too_large, std::move(*for_good)};
+    return Refusal{RefusalReason::too_large, *for_good + advice};
   }
-  lack = lack ? lack : lack_in_the_log(state);
+  lack = lack ? *lack + advice : lack_in_the_log(state);
   return lack ? std::optional(Refusal{RefusalReason::busy, std::move(*lack)}) : std::nullopt;
 }
 
@@ -151,10 +174,8 @@ std::optional<std::string> DumpAdmission::lack_for(OpenDump dump, const Inclusio
   return capacity().lack_for(demand_of(std::move(dump), now, true));
 }
 
-std::optional<DumpRoom> DumpAdmission::room() const {
-  if (std::ranges::none_of(rooms_, &PackRoom::answers)) {
-    return std::nullopt;
-  }
+/// Of the links that a dump would have now, by readout node.
+std::vector<double> DumpAdmission::rates() const {
   const Config& config = context_.config;
   const LogState& state = log_.state();
   std::vector<double> rates(state.readout.nodes);
@@ -163,8 +184,20 @@ std::optional<DumpRoom> DumpAdmission::room() const {
     rates[readout] +=
         state.excluded.contains(link) || readouts_.is_given_up(readout) ? 0 : link_rate(config.detector);
   }
-  DumpRoom room = capacity().room(rates);
-  if (std::optional<std::string> lack = lack_in_the_log(state)) {
+  return rates;
+}
+
+std::optional<DumpRoom> DumpAdmission::room() const {
+  if (std::ranges::none_of(rooms_, &PackRoom::answers)) {
+    return std::nullopt;
+  }
+  DumpRoom room = capacity().room(rates());
+  uint64_t copies = 0;
+  for (const PackRoom& each : rooms_) {
+    copies += each.held_of_dumps;
+  }
+  room.reserved_bytes = reserved_bytes_ - std::min(reserved_bytes_, copies / 2);
+  if (std::optional<std::string> lack = lack_in_the_log(log_.state())) {
     room.now = 0s;
     room.limit = std::move(*lack);
   }

@@ -21,6 +21,8 @@ class DumpAdmission {
   std::optional<Refusal> check(OpenDump dump, DetectorTime now);
   /// Nothing if an open dump can have these links too.
   std::optional<std::string> lack_for(OpenDump dump, const Inclusion& more, DetectorTime now);
+  /// Ordinary triggers are to leave the room for a dump of the whole detector that is this long.
+  void keep_room_for(Duration length);
   /// Call it after each new dump, and many times a second.
   void review();
   std::optional<DumpRoom> room() const;
@@ -29,6 +31,7 @@ class DumpAdmission {
 
  private:
   void look_at_disks();
+  std::vector<double> rates() const;
   std::vector<WriterLoad> owed(bool with_awaited = false) const;
   uint64_t most_for_awaited() const;
   DumpCapacity capacity() const;
@@ -43,6 +46,8 @@ class DumpAdmission {
   std::vector<DumpPlace> places_;
   std::vector<StorageId> placed_without_;  ///< The retired nodes.
   uint64_t for_awaited_ = 0;
+  Duration reserved_length_{};
+  uint64_t reserved_bytes_ = 0;
   Instant next_look_{};
 };
 

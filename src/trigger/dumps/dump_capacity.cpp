@@ -105,12 +105,23 @@ DumpDemand whole_detector(std::span<const double> rates, Duration length) {
   return demand;
 }
 
-Duration longest_dump(const DumpCapacity& capacity, std::span<const double> rates) {
-  const auto steps = std::views::iota(1, static_cast<int>(max_dump_lead / room_precision) + 1);
-  const auto fits = [&](int step) {
-    return !capacity.lack_for(whole_detector(rates, step * room_precision));
-  };
+DumpDemand shortened(DumpDemand demand, Duration length) {
+  const double part = seconds(length) / seconds(demand.window.size());
+  for (WriterLoad& load : demand.loads) {
+    load.uncopied = load.unwritten = static_cast<uint64_t>(part * static_cast<double>(load.unwritten));
+  }
+  demand.window.end = demand.window.begin + length;
+  return demand;
+}
+
+Duration longest_that_fits(const DumpCapacity& capacity, Duration most, auto demand_for) {
+  const auto steps = std::views::iota(1, static_cast<int>(most / room_precision) + 1);
+  const auto fits = [&](int step) { return !capacity.lack_for(demand_for(step * room_precision)); };
   return (std::ranges::partition_point(steps, fits) - steps.begin()) * room_precision;
+}
+
+Duration longest_dump(const DumpCapacity& capacity, std::span<const double> rates) {
+  return longest_that_fits(capacity, max_dump_lead, std::bind_front(whole_detector, rates));
 }
 
 }  // namespace
@@ -134,6 +145,10 @@ DumpCapacity DumpCapacity::at_best() const {
 std::optional<std::string> DumpCapacity::lack_for(const DumpDemand& demand) const {
   const std::optional<std::string> lack = lack_of_speed(*this, demand);
   return lack ? lack : lack_of_room(*this, demand);
+}
+
+Duration DumpCapacity::longest_like(const DumpDemand& demand) const {
+  return longest_that_fits(*this, demand.window.size(), std::bind_front(shortened, std::cref(demand)));
 }
 
 DumpRoom DumpCapacity::room(std::span<const double> rates) const {

@@ -39,6 +39,8 @@ struct DumpCapacity {
   DumpCapacity at_best() const;
   /// Nothing if it fits.
   std::optional<std::string> lack_for(const DumpDemand& demand) const;
+  /// The longest that would fit, of those that begin with it and have the same links.
+  Duration longest_like(const DumpDemand& demand) const;
   /// `rates` are those of all links, by readout node.
   DumpRoom room(std::span<const double> rates) const;
 };

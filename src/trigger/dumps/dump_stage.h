@@ -49,6 +49,8 @@ class DumpStage {
   /// Call it when the exclusions have changed. The open dumps get the rest of the links that are back, if
   /// there is room.
   void follow_inclusions();
+  /// As in DumpAdmission.
+  void keep_room_for(Duration length) { admission_.keep_room_for(length); }
   /// False unless it is a dump that has not been called `saved`.
   bool answer_retry(Waiter waiter, TriggerId trigger);
 

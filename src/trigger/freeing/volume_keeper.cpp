@@ -13,12 +13,14 @@ constexpr Duration review_interval = 20ms;
 }  // namespace
 
 VolumeKeeper::VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs,
-                           const RunClock& clock, FirstUnsaved first_unsaved)
+                           const RunClock& clock, FirstUnsaved first_unsaved,
+                           std::function<uint64_t()> common_room)
     : context_(context),
       log_(log),
       runs_(runs),
       clock_(clock),
       first_unsaved_(std::move(first_unsaved)),
+      common_room_(std::move(common_room)),
       desk_(context, log, std::bind_front(&RunControl::note_archived_log, &runs)) {}
 
 /// Volumes that were listed before the archive was switched off are still closed and freed.
@@ -78,7 +80,7 @@ void VolumeKeeper::cut_if_due() {
 
 /// Control hosts have only pages, and may be the first to be full.
 uint64_t VolumeKeeper::room_for(const LoggedVolume& open) const {
-  const uint64_t room = context_.blobs.free_bytes();
+  const uint64_t room = common_room_();
   const uint64_t more_volumes = context_.blobs.log_room() / (log_.sealed_bytes() - page_bytes_at_cut_ + 1);
   return more_volumes < room / (open.bytes + 1) ? more_volumes * open.bytes : room;
 }

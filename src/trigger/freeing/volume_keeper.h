@@ -18,7 +18,7 @@ namespace pluck {
 class VolumeKeeper {
  public:
   VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs, const RunClock& clock,
-               FirstUnsaved first_unsaved);
+               FirstUnsaved first_unsaved, std::function<uint64_t()> common_room);
 
   void count_stored(uint64_t bytes) { uncounted_bytes_ += bytes; }
   ArchiveDesk& desk() { return desk_; }
@@ -47,6 +47,7 @@ class VolumeKeeper {
   RunControl& runs_;
   const RunClock& clock_;
   FirstUnsaved first_unsaved_;
+  std::function<uint64_t()> common_room_;  ///< As DiskRoom::common_bytes().
   ArchiveDesk desk_;
   uint64_t uncounted_bytes_ = 0;
   uint64_t page_bytes_at_cut_ = 0;  ///< LogWriter::sealed_bytes() when this leader last opened a volume.

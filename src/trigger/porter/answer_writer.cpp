@@ -28,6 +28,7 @@ void AnswerWriter::send(News news) {
       room_for(session).saved.push_back(saved);
     }
     for (RefusedAnswer& refused : answers.refused) {
+      refused.reason = as_told_in(world_.version_of(session), refused.reason);
       Answers& room = room_for(session, refused.tags.size());
       room.refused.push_back(std::move(refused));
     }

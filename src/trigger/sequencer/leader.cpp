@@ -160,6 +160,9 @@ void Leader::on_command(Peer peer, const Command& command) {
   }
   const RangeSet<LinkId> excluded = log_.state().excluded;
   runs_.on_command(peer, command);
+  if (std::holds_alternative<Reconfigure>(command.action)) {
+    follow_menu();
+  }
   if (log_.state().excluded != excluded) {
     ++exclusion_changes_;
     dumps_.follow_inclusions();
@@ -426,9 +429,16 @@ void Leader::set_run_clock() {
     const DetectorTime leaderless_since = log_.state().accounted_until.value();
     run_clock_.set(readouts_.knows_time());
     dead_time_.take_over(leaderless_since);
+    configuration_.log_prescales(run_clock_.now());
+    follow_menu();
     readouts_.take_over(now_ - (run_clock_.at(now_) - leaderless_since),
                         arrears_from_log(log_.state().behind, run_clock_, context_.config.detector));
   }
+}
+
+void Leader::follow_menu() {
+  judge_.set_prescales(configuration_.menu().prescales);
+  dumps_.keep_room_for(configuration_.menu().dump_length);
 }
 
 /// What is found now may have begun just after the last review.
@@ -525,6 +535,8 @@ TriggerStatus Leader::status() const {
     status.outage = {outage->begin - now_, outage->end - now_};
   }
   status.refusals = judge_.refusals();
+  status.types = judge_.menu().counts();
+  admission_.disks().shares().describe(status.types);
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
   dumps_.describe(status);

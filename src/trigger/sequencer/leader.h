@@ -105,6 +105,7 @@ class Leader {
   void take_decisions();
   Instant exchange_with_shards();
   void set_run_clock();
+  void follow_menu();
   bool can_judge() const;
   void review();
   void review_intake(Instant reviewed_before);
@@ -128,8 +129,10 @@ class Leader {
   RunControl runs_;
   Departures departures_;
   DrainWatch drains_;
-  VolumeKeeper volumes_{context_, log_, runs_, run_clock_,
-                        std::bind_front(&Leader::first_not_called_saved, this)};
+  VolumeKeeper volumes_{
+      context_, log_, runs_, run_clock_, std::bind_front(&Leader::first_not_called_saved, this), [this] {
+        return admission_.disks().common_bytes();
+      }};
   Inbox inbox_;
   Throttle throttle_{context_.world, context_.config, inbox_};
   Reprieve reprieve_{context_.config};

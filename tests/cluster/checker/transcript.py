@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from .decisions import Decision, parse_decision
 from .violation import require, separately
 
-REFUSALS = ("invalid", "conflict", "no_run", "paused", "too_large", "too_late", "busy")
+REFUSALS = ("invalid", "conflict", "no_run", "paused", "too_large", "too_late", "busy", "prescaled")
 _ACCEPTED = {"line": int, "key": str, "run": int, "trigger": int, "at": int}
 FIELDS = {
     "start": {"origin": int},

@@ -24,7 +24,7 @@ int64_t part_of(int64_t whole, double share) {
 
 }  // namespace
 
-Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
+Admission::Admission(const TriggerContext& context, LogWriter& log, Shards& shards, Needs& needs,
                      const Departures& departures, const ModuleWatch& modules)
     : context_(context),
       log_(log),
@@ -34,7 +34,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards
       modules_(modules),
       size_limit_(context.config.detector, shards.groups()),
       gauge_(context.world, shards.backlogs(), context.builders.nodes().size()),
-      disks_(context, needs, job_interval(context.config, shards.groups())),
+      disks_(context, log, needs, job_interval(context.config, shards.groups())),
       lag_(context.config, modules.readouts()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(shards.groups().size()) {
@@ -74,8 +74,15 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (candidate.window.end <= now - config.buffer) {
     return Refusal{RefusalReason::too_late, "the whole window is older than the buffer"};
   }
+  const auto no_room = [this](std::string detail) {
+    return busy(disks_.keeps_room() ? detail + ", apart from what is kept for a dump or for other types"
+                                    : std::move(detail));
+  };
   if (const std::optional<DeadCause> cause = lack_of_room(asker)) {
-    return *cause == DeadCause::storage ? busy("storage is full") : busy("backlog is full");
+    if (*cause == DeadCause::storage && disks_.shares().keeps_any()) {
+      disks_.note_refused(share);
+    }
+    return *cause == DeadCause::storage ? no_room("storage is full") : busy("backlog is full");
   }
   if (size_limit_.is_large(samples, modules.size()) && !has_own_room(share) &&
       !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
@@ -84,8 +91,8 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (!scattered_.has_room(candidate.window, modules, candidate.is_modest || has_own_room(share), now)) {
     return busy("backlog of late triggers is full");
   }
-  if (!disks_.admit(bytes)) {
-    return busy("storage has no room for this record");
+  if (!disks_.admit(bytes, share)) {
+    return no_room("storage has no room for this record");
   }
   if (disks_.is_allocation_late(bytes)) {
     return busy("backlog is full");
@@ -130,7 +137,7 @@ bool Admission::may_lose_own_room(const Sums& earlier, const Candidate& candidat
 bool Admission::surely_follows(const Sums& earlier, const Candidate& candidate, Cohort cohort) {
   const Sums both = earlier + sums_of(candidate);
   const uint32_t share = candidate.share;
-  if (is_near_a_count(earlier) || !disks_.surely_admits(both, cohort) ||
+  if (is_near_a_count(earlier) || !disks_.surely_admits(both, cohort, share) ||
       (scattered_.is_late(candidate.window) && !scattered_.surely_has_room(earlier, candidate.modules)) ||
       (share > 0 && earlier.has_reserved_type && may_lose_own_room(earlier, candidate))) {
     return false;
@@ -166,7 +173,7 @@ bool Admission::overtakes(const Candidate& candidate) const {
 }
 
 std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
-  if (disks_.refuses_all_that_come()) {
+  if (disks_.refuses_all_that_come(asker.share)) {
     return DeadCause::storage;
   }
   const std::optional<DeadCause> cause = lack_of_room(asker);
@@ -175,7 +182,7 @@ std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
 }
 
 std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
-  if (disks_.is_full()) {
+  if (disks_.is_full(asker.share)) {
     return DeadCause::storage;
   }
   const bool is_spared = asker.is_modest && any_takes_modest_;
@@ -405,7 +412,7 @@ std::vector<Inhibit> Admission::inhibits() const {
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
     if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
-    } else if (disks_.refuses_large() || scattered_.is_refusing() ||
+    } else if (disks_.refuses_large(share) || scattered_.is_refusing() ||
                (!any_takes_large && !has_own_room(share))) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }

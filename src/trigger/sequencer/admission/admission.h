@@ -33,14 +33,14 @@ namespace pluck {
 /// module counts as over its share, since its small triggers would queue behind the huge one, or be refused
 /// for it.
 ///
-/// A type with a reserved share has that part of the wait and of each hold area to itself, and competes for
-/// the common part with all others.
+/// A type with a reserved share has that part of the wait, of each hold area and of the disks to itself, and
+/// competes for the common part with all others.
 ///
 /// The small triggers of a modest client (see Throttle) go past a backlog of others', in the reserved class,
 /// and are refused only if that class is behind too.
 class Admission {
  public:
-  Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
+  Admission(const TriggerContext& context, LogWriter& log, Shards& shards, Needs& needs,
             const Departures& departures, const ModuleWatch& modules);
 
   /// Why not, if there is no room now or never will be.
@@ -76,6 +76,7 @@ class Admission {
 
   /// As in DiskRoom.
   DiskRoom& disks() { return disks_; }
+  const DiskRoom& disks() const { return disks_; }
   void inherit(uint64_t last_taken_bytes) { disks_.inherit(last_taken_bytes); }
   /// A trigger counts from add() until its record is committed, here and in Needs. A batch is added whole.
   void add(const Rows& rows);

@@ -24,17 +24,31 @@ int64_t samples_of(const Rows& rows) {
 
 }  // namespace
 
-DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval)
+DiskRoom::DiskRoom(const TriggerContext& context, LogWriter& log, Needs& needs, Duration job_interval)
     : context_(context),
       needs_(needs),
       sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
-      overhead_(context.config, job_interval) {}
+      overhead_(context.config, job_interval),
+      shares_(context.config, log, overhead_),
+      askers_(context.config.shares.size() + 1) {}
+
+void DiskRoom::inherit(uint64_t last_taken_bytes) {
+  last_taken_bytes_ = last_taken_bytes;
+  for (Asker& asker : askers_) {
+    asker.last_taken_bytes = last_taken_bytes;
+  }
+}
 
 void DiskRoom::add(const Rows& rows) {
   const auto bytes_of = [this](const TriggerRow& row) {
     return sample_bytes_ * row.samples.size() * row.modules.size() + row.decision_bytes;
   };
-  refusing_since_ = never;
+  for (const uint32_t place : askers_.size() > 1 ? rows.set() : RowSet::only(rows.set().back())) {
+    const TriggerRow& row = rows[place];
+    askers_[row.share].last_taken_bytes = bytes_of(row);
+    askers_[row.share].refusing_since = never;
+  }
+  shares_.charge(rows);
   const int64_t samples = samples_of(rows);
   if (samples > 0) {
     samples_[rows.batch().cohort] += samples;
@@ -86,9 +100,9 @@ uint64_t DiskRoom::allocated() const {
   return std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
 }
 
-bool DiskRoom::surely_admits(const Sums& sums, Cohort cohort) {
-  const uint64_t room =
-      std::min(allocated(), (free_bytes_ - std::min(free_bytes_, least_free_bytes)) / copies);
+bool DiskRoom::surely_admits(const Sums& sums, Cohort cohort, uint32_t share) {
+  const uint64_t free = free_for(share);
+  const uint64_t room = std::min(allocated(), (free - std::min(free, least_free_bytes)) / copies);
   const uint64_t overhead = overhead_.most_growth(sums);
   const size_t cohorts = samples_.size() + (samples_.contains(cohort) ? 0 : 1);
   const uint64_t unshared = cohorts * sums.samples * sample_bytes_ + overhead;
@@ -116,7 +130,7 @@ bool DiskRoom::awaits_allocation(uint64_t bytes) {
     return false;
   }
   note_room();
-  if (is_allocated_for(bytes) || heard_bytes_ || !has_room_for(bytes)) {
+  if (is_allocated_for(bytes) || heard_bytes_ || !may_have_room_for(bytes)) {
     return false;
   }
   if (const Instant now = context_.world.now(); awaited_since_ == never) {
@@ -134,31 +148,38 @@ bool DiskRoom::is_allocation_late(uint64_t bytes) {
 }
 
 bool DiskRoom::is_short(uint64_t further_copies) const {
-  return !need_fits(free_bytes_ / (copies * (1 + overtaking_copies + further_copies)));
+  return !need_fits(free_for(0) / (copies * (1 + overtaking_copies + further_copies)));
 }
 
-bool DiskRoom::admit(uint64_t bytes) {
+bool DiskRoom::admit(uint64_t bytes, uint32_t share) {
   if (!is_allocated_for(bytes)) {
     note_room();  // So that awaits_allocation() learns nothing that would have changed this answer.
   }
-  if (has_room_for(bytes)) {
+  if (has_room_for(bytes, share)) {
     return true;
   }
-  refused_bytes_ = std::min(bytes, refused_bytes_.value_or(bytes));
-  refused_at_ = context_.world.now();
-  refusing_since_ = std::min(refusing_since_, refused_at_);
+  askers_[share].refused_bytes = std::min(bytes, askers_[share].refused_bytes.value_or(bytes));
+  note_refused(share);
   return false;
 }
 
-bool DiskRoom::refuses_all_that_come() const {
-  return refused_bytes_ && context_.world.now() < refused_at_ + refusal_memory &&
-         (last_taken_bytes_ == 0 || !has_room_for(last_taken_bytes_));
+void DiskRoom::note_refused(uint32_t share) {
+  Asker& asker = askers_[share];
+  asker.refused_at = context_.world.now();
+  asker.refusing_since = std::min(asker.refusing_since, asker.refused_at);
+}
+
+bool DiskRoom::refuses_all_that_come(uint32_t share) const {
+  const Asker& asker = askers_[share];
+  return asker.refused_bytes && context_.world.now() < asker.refused_at + refusal_memory &&
+         (asker.last_taken_bytes == 0 || !has_room_for(asker.last_taken_bytes, share));
 }
 
 /// While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
 void DiskRoom::note_room() {
   if (context_.blobs.can_store(BlobKind::page)) {
     all_free_bytes_ = context_.blobs.free_bytes();
+    beside_dump_ = context_.blobs.free_bytes_beside_dump();
     const uint64_t allocated = context_.blobs.allocated_bytes();
     // Until all of a new dump's room is there, the triggers go on in what was allocated for them.
     if (!is_allocated_for_dumps() && fit_with(for_dumps_, allocated)) {
@@ -172,7 +193,13 @@ void DiskRoom::note_room() {
 void DiskRoom::set_aside(uint64_t bytes) {
   for_dumps_ = bytes;
   allocated_for_dumps_ = std::min(allocated_for_dumps_, bytes);
-  free_bytes_ = all_free_bytes_ - std::min(all_free_bytes_, bytes);
+  free_bytes_ = std::min(beside_dump_, all_free_bytes_ - std::min(all_free_bytes_, bytes));
+}
+
+void DiskRoom::divide(DumpReserve reserve, uint64_t ordinary_bytes) {
+  context_.blobs.keep_for_dump(std::move(reserve));
+  shares_.set_capacity(ordinary_bytes);
+  note_room();
 }
 
 void DiskRoom::review_claim() {
@@ -191,7 +218,7 @@ void DiskRoom::end_wait() {
 
 void DiskRoom::review_wait() {
   if (awaited_since_ != never &&
-      (!run_is_open_ || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {
+      (!run_is_open_ || is_allocated_for(awaited_bytes_) || !may_have_room_for(awaited_bytes_))) {
     end_wait();
   }
   heard_bytes_.reset();
@@ -205,11 +232,15 @@ void DiskRoom::review_wait() {
 void DiskRoom::review(bool run_is_open) {
   run_is_open_ = run_is_open;
   note_room();
+  shares_.review();
   review_wait();
   review_claim();
-  if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
-    refused_bytes_.reset();
-    refusing_since_ = never;
+  for (uint32_t share = 0; share < askers_.size(); ++share) {
+    Asker& asker = askers_[share];
+    if (!run_is_open || (asker.refused_bytes ? has_room_for(*asker.refused_bytes, share) : !is_full(share))) {
+      asker.refused_bytes.reset();
+      asker.refusing_since = never;
+    }
   }
 }
 

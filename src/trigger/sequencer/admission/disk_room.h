@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "trigger/model/context.h"
+#include "trigger/sequencer/admission/disk_shares.h"
 #include "trigger/sequencer/admission/needs.h"
 #include "trigger/sequencer/admission/overhead.h"
 #include "trigger/sequencer/admission/room_claim.h"
@@ -21,12 +22,15 @@ namespace pluck {
 /// Something else may fill the disks at any moment. So a trigger also waits until the nodes have allocated
 /// its room, which they have nearly always done in advance. A dump's writers cannot wait, so only its
 /// `accepted` does.
+///
+/// Triggers leave the room of one dump (S12), and what is kept for other types (DiskShares). So most answers
+/// depend on the trigger's share, which is as in Batch::Traits.
 class DiskRoom {
  public:
-  DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval);
+  DiskRoom(const TriggerContext& context, LogWriter& log, Needs& needs, Duration job_interval);
 
   /// The size of the last record that earlier leaders accepted, or 0 if that is not known.
-  void inherit(uint64_t last_taken_bytes) { last_taken_bytes_ = last_taken_bytes; }
+  void inherit(uint64_t last_taken_bytes);
 
   /// A trigger counts from add() until its record is committed.
   void add(const Rows& rows);
@@ -36,15 +40,22 @@ class DiskRoom {
 
   /// From now on triggers leave this much to the open dumps, and the nodes allocate it.
   void set_aside(uint64_t bytes);
+  /// From now on they leave the reserve too, as far as no dump has taken it. The shares are of the rest.
+  void divide(DumpReserve reserve, uint64_t ordinary_bytes);
+  /// Whether some of the free room is kept for a dump to come, or for a type.
+  bool keeps_room() const { return beside_dump_ < all_free_bytes_ || shares_.keeps_any(); }
+  const DiskShares& shares() const { return shares_; }
+  /// What is free for the types that have no share.
+  uint64_t common_bytes() const { return shares_.room_of(0, beside_dump_); }
   bool is_allocated_for_dumps() const { return allocated_for_dumps_ == for_dumps_; }
   /// What the unsaved triggers leave to dumps, open or new.
   uint64_t unpromised_bytes() const { return all_free_bytes_ - std::min(all_free_bytes_, copies * need()); }
 
   /// Whether each of these would be admitted after all the others, and wait for nothing. It works out no
-  /// need, so it may fail though they would.
-  bool surely_admits(const Sums& sums, Cohort cohort);
+  /// need, so it may fail though they would. What holds for share 0 holds for all.
+  bool surely_admits(const Sums& sums, Cohort cohort, uint32_t share = 0);
   /// Whether a record of this size fits. If not, that counts as dead time until it would.
-  bool admit(uint64_t bytes);
+  bool admit(uint64_t bytes, uint32_t share);
   /// Whether a record of this size fits, but has to wait until its room is allocated. It then asks for that.
   bool awaits_allocation(uint64_t bytes);
   /// Whether it should be refused instead, since the nodes have been asked for long, and it needs the room of
@@ -55,21 +66,25 @@ class DiskRoom {
   /// The same for any trigger, or `never`.
   Instant late_since() const { return heard_bytes_ ? awaited_since_ : never; }
   /// Whether every trigger is refused.
-  bool is_full() const { return !has_room_for(least_free_bytes / copies); }
+  bool is_full(uint32_t share) const { return !has_room_for(least_free_bytes / copies, share); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.
-  bool refuses_all_that_come() const;
-  /// Whether it is full, or has also refused all that came over this long. One refusal shows no such thing.
+  bool refuses_all_that_come(uint32_t share) const;
+  /// For a trigger that was refused since is_full().
+  void note_refused(uint32_t share);
+  /// Whether it is full for all types, or has refused all that came for the common room over this long. One
+  /// refusal shows no such thing, and neither does a full common room that nobody asks for.
   bool keeps_refusing(Duration length) const {
-    return is_full() || (refuses_all_that_come() && refusing_since_ <= refused_at_ - length);
+    return is_full_for_all() ||
+           (lacks_common_room() && askers_[0].refusing_since <= askers_[0].refused_at - length);
   }
-  /// When a trigger was last refused, if none like those that were taken before would fit now.
+  /// When a trigger of share 0 was last refused, if none like those that were taken before would fit now.
   std::optional<Instant> out_of_room_at() const {
-    return is_full()                 ? context_.world.now()
-           : refuses_all_that_come() ? std::optional(refused_at_)
-                                     : std::nullopt;
+    return is_full_for_all()     ? context_.world.now()
+           : lacks_common_room() ? std::optional(askers_[0].refused_at)
+                                 : std::nullopt;
   }
   /// Whether a record that was refused still does not fit.
-  bool refuses_large() const { return refused_bytes_ || is_late_; }
+  bool refuses_large(uint32_t share) const { return askers_[share].refused_bytes || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.
   /// All of them may be on their way to the disks `further_copies` more times.
   bool is_short(uint64_t further_copies) const;
@@ -78,6 +93,14 @@ class DiskRoom {
   /// How often the unsaved samples may come to be stored.
   static constexpr uint64_t copies = 2;
 
+  /// What the triggers of one share have lately met with.
+  struct Asker {
+    uint64_t last_taken_bytes = 0;
+    std::optional<uint64_t> refused_bytes;  ///< The smallest record that was refused, until it fits.
+    Instant refused_at;
+    Instant refusing_since = never;  ///< The first refusal since a trigger was taken, or the refused fitted.
+  };
+
   /// Whether the unsaved triggers need at most this many bytes.
   bool need_fits(uint64_t bytes) const;
   uint64_t need() const { return need_of(needs_.total_size()); }
@@ -85,7 +108,16 @@ class DiskRoom {
   uint64_t need_of(int64_t all) const;
   /// Whether they and a further record need at most `room`.
   bool fit_with(uint64_t bytes, uint64_t room) const { return bytes <= room && need_fits(room - bytes); }
-  bool has_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
+  uint64_t free_for(uint32_t share) const { return shares_.room_of(share, free_bytes_); }
+  bool has_room_for(uint64_t bytes, uint32_t share) const {
+    return fit_with(bytes, free_for(share) / copies);
+  }
+  /// False only if no share has it.
+  bool may_have_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
+  bool is_full_for_all() const { return !may_have_room_for(least_free_bytes / copies); }
+  bool lacks_common_room() const {
+    return refuses_all_that_come(0) || (is_full(0) && askers_[0].refusing_since != never);
+  }
   uint64_t allocated() const;
   bool is_allocated_for(uint64_t bytes);
   void note_room();
@@ -98,10 +130,12 @@ class DiskRoom {
   uint64_t sample_bytes_;  ///< For one module.
   RoomClaim claim_;
   Overhead overhead_;
+  DiskShares shares_;
   std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
   uint64_t all_free_bytes_ = 0;
+  uint64_t beside_dump_ = 0;  ///< Without the reserve.
   uint64_t for_dumps_ = 0;
-  uint64_t free_bytes_ = 0;  ///< The rest.
+  uint64_t free_bytes_ = 0;  ///< Without either. The open dumps take the reserve first.
   uint64_t allocated_for_dumps_ = 0;
   uint64_t allocated_bytes_ = 0;  ///< The rest.
   uint64_t need_bound_ =
@@ -117,9 +151,7 @@ class DiskRoom {
   std::optional<Instant> late_for_all_since_;
 
   uint64_t last_taken_bytes_ = 0;
-  std::optional<uint64_t> refused_bytes_;  ///< The smallest record that was refused, until it fits.
-  Instant refused_at_;
-  Instant refusing_since_ = never;  ///< The first refusal since a trigger was taken, or the refused fitted.
+  std::vector<Asker> askers_;  ///< By share.
 };
 
 }  // namespace pluck

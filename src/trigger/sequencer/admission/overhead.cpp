@@ -31,6 +31,10 @@ uint64_t Overhead::bytes_of(Tick tick) const {
   return tick.triggers == 0 ? 0 : (packs + 1) * padding_bytes + tick.triggers * entry_bytes;
 }
 
+uint64_t Overhead::of_one(const TriggerRow& row, bool has_padding) const {
+  return row.decision_bytes + (has_padding ? bytes_of({1, row.modules.size()}) : entry_bytes);
+}
+
 uint64_t Overhead::most_growth(const Sums& sums) const {
   const auto rows = static_cast<uint64_t>(sums.rows);
   const uint64_t ticks = std::min<uint64_t>(rows, sums.times.size() / job_interval_ + 2);

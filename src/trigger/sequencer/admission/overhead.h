@@ -21,6 +21,9 @@ class Overhead {
   /// With a sign of -1 it takes away rows that were added.
   void add(const Rows& rows, int64_t sign);
   uint64_t bytes() const { return bytes_; }
+  int64_t tick_of(const TriggerRow& row) const { return row.window.end.time_since_epoch() / job_interval_; }
+  /// What one trigger takes, with the padding of its tick or without.
+  uint64_t of_one(const TriggerRow& row, bool has_padding) const;
   /// At least what these would add.
   uint64_t most_growth(const Sums& sums) const;
 

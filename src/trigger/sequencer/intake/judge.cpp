@@ -26,6 +26,12 @@ const Refusal& over_its_share() {
   return refusal;
 }
 
+/// Earlier clients hear `busy` with these words.
+const Refusal& not_chosen() {
+  static const Refusal refusal{RefusalReason::prescaled, "its type is prescaled, and it was not chosen"};
+  return refusal;
+}
+
 }  // namespace
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, Numbering& numbering, LogWriter& log,
@@ -64,6 +70,12 @@ bool Judge::step(DetectorTime now) {
   return std::exchange(budget_, others).is_spent();
 }
 
+void Judge::set_prescales(const std::vector<TypePrescale>& prescales) {
+  if (menu_.set_prescales(prescales)) {
+    prescales_page_ = log_.after_commit().page;
+  }
+}
+
 void Judge::judge_reprieved() {
   reprieve_.judge_again(budget_, [this](Waiter waiter, ByteView decision, bool is_last_chance) {
     budget_.spend(1);
@@ -87,6 +99,10 @@ bool Judge::holds(Peer peer) const {
 void Judge::on_batch(const SharedBatch& batch, std::span<Inbox::Offer> offers) {
   const std::optional<TimeRange> timely = times_for_whole(*batch);
   const uint64_t before = last_number();
+  lines_.clear();
+  for (const std::string& type : batch->type_names) {
+    lines_.push_back(&menu_.line_of(type));
+  }
   for (Inbox::Offer& offer : offers) {
     offer.work = budget_.left();
     offer.part.begin = judge_part(*batch, offer, timely);
@@ -128,19 +144,27 @@ bool Judge::take(const Batch& batch, uint32_t row, Peer session) {
     check_taken(batch, row);
   }
   budget_.spend_on_trigger(batch.count_modules_of(row));
+  ++line_of(batch, row).counts.accepted;
   numbering_.add(batch, row, session, false);
   return true;
 }
 
 /// Until a session's late backlog has gone, its credit lets it send nothing new. So that has to be quick.
 bool Judge::refuse_as_late(const Batch& batch, uint32_t row, Peer session) {
+  if (batch.traits[row].share > 0 || !refuse_if_new(batch, row, session, over_its_share())) {
+    return false;
+  }
+  ++too_many_;
+  return true;
+}
+
+bool Judge::refuse_if_new(const Batch& batch, uint32_t row, Peer session, const Refusal& refusal) {
   const DecisionId& id = batch.ids[row];
-  if (batch.traits[row].share > 0 || !keys_.is_surely_new(id.t, trace_of(id.hash))) {
+  if (!keys_.is_surely_new(id.t, trace_of(id.hash))) {
     return false;
   }
   budget_.spend(1);
-  ++too_many_;
-  refuse({session, batch.tags[row]}, over_its_share());
+  refuse({session, batch.tags[row]}, line_of(batch, row), refusal);
   return true;
 }
 
@@ -187,13 +211,17 @@ uint32_t Judge::judge_part(const Batch& batch, const Inbox::Offer& offer, std::o
   for (; row < end && (row == first || budget_.left() > last_unit); ++row) {
     prefetch_key(row + prefetch_distance);
     const Batch::Traits& traits = batch.traits[row];
-    const bool is_modest = row == first && has_waited
-                               ? throttle_.is_modest(peer)
-                               : account.count(traits, batch.samples[row], batch.count_modules_of(row));
+    const bool is_chosen = line_of(batch, row).takes(batch.ids[row]);
+    const bool is_modest =
+        row == first && has_waited
+            ? throttle_.is_modest(peer)
+            : account.count(traits, batch.samples[row], is_chosen ? batch.count_modules_of(row) : 0);
     const bool is_plain = timely && traits.validity == Validity::valid &&
                           lies_within(batch.windows[row], *timely) &&
                           !(is_modest && admission_.is_any_behind());
-    if (is_plain && (is_late_ ? refuse_as_late(batch, row, peer) : take(batch, row, peer))) {
+    if (is_plain && (!is_chosen ? refuse_if_new(batch, row, peer, not_chosen())
+                     : is_late_ ? refuse_as_late(batch, row, peer)
+                                : take(batch, row, peer))) {
       continue;
     }
     Candidate candidate = row_of(batch, row);
@@ -238,6 +266,7 @@ void Judge::on_excess(Peer peer, const Excess& excess) {
   const std::optional<Refusal> by_phase = refusal_by_phase();
   throttle_.count_excess(account, by_phase ? 0 : refused);
   if (refused > 0) {
+    menu_.others().counts.refused += refused;
     send_refusal(peer, std::span(&excess.tag, 1), by_phase.value_or(over_its_share()), refused);
   }
 }
@@ -272,7 +301,7 @@ void Judge::select_in_turn(Candidate& candidate) const {
 /// Triggers that are not flushed only take room, so they cannot turn a refusal into an acceptance.
 bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn, Origin origin) {
   if (candidate.validity == Validity::malformed) {
-    refuse(waiter, {RefusalReason::invalid, candidate.problem});
+    refuse(waiter, line_of(candidate), {RefusalReason::invalid, candidate.problem});
     return true;
   }
   select_in_turn(candidate);
@@ -294,7 +323,7 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn, Origin origin)
   } else if (refusal && refusal->reason == RefusalReason::busy && *refusal != over_its_share()) {
     return on_no_room(waiter, candidate, *refusal, turn);
   } else if (refusal) {
-    refuse(waiter, *refusal);
+    refuse(waiter, line_of(candidate), *refusal);
   } else if (turn != Turn::searched && !candidate.is_dump &&
              admission_.awaits_room(admission_.bytes_of(candidate))) {
     return turn != Turn::first &&
@@ -311,6 +340,7 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn, Origin origin)
 
 void Judge::accept(Waiter waiter, const Candidate& candidate, Origin origin) {
   budget_.spend_on_trigger(candidate.modules.size());
+  ++line_of(candidate).counts.accepted;
   if (candidate.is_dump) {
     hooks_.on_dump(waiter, candidate);
     return;
@@ -334,7 +364,7 @@ bool Judge::on_no_room(Waiter waiter, const Candidate& candidate, const Refusal&
   };
   if (turn != Turn::first || !reprieve_.is_on() ||
       !reprieve_.put_aside(waiter, candidate.encoded, samples_last())) {
-    refuse(waiter, refusal);
+    refuse(waiter, line_of(candidate), refusal);
   }
   return true;
 }
@@ -362,6 +392,9 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   }
   if (candidate.is_dump) {
     return hooks_.check_dump(candidate, clock);
+  }
+  if (!line_of(candidate).takes(candidate.id)) {
+    return not_chosen();
   }
   std::optional<Refusal> refusal = admission_.check(candidate, clock);
   const bool lacks_time =
@@ -398,13 +431,16 @@ bool Judge::may_be_from_lost_tail(const Candidate& candidate, const std::optiona
   if (precedes_salvage(candidate.id.t)) {
     return refusal || !precedes_salvage(modules_.clocks_of(candidate.modules, now_).begin);
   }
-  return refusal && refusal->reason == RefusalReason::too_late &&
-         precedes_salvage(candidate.id.t - max_lead - lead_tolerance);
+  const bool is_too_late =
+      refusal && (refusal->reason == RefusalReason::too_late ||
+                  (*refusal == not_chosen() && candidate.window.end <= now_ - config_.buffer));
+  return is_too_late && precedes_salvage(candidate.id.t - max_lead - lead_tolerance);
 }
 
 /// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the
 /// others.
-void Judge::refuse(Waiter waiter, const Refusal& refusal) {
+void Judge::refuse(Waiter waiter, Menu::Line& line, const Refusal& refusal) {
+  ++(refusal.reason == RefusalReason::prescaled ? line.counts.prescaled : line.counts.refused);
   if (refused_.tags.empty() || refused_.refusal != refusal) {
     pass_on_refusals();
     refused_.session = waiter.session;
@@ -418,6 +454,7 @@ void Judge::on_own_refusals(Peer peer, uint32_t decisions) {
     sessions_.close(peer);
     return;
   }
+  menu_.others().counts.refused += decisions;
   send_refusal(peer, {&OwnRefusals::tag, 1},
                {RefusalReason::invalid, "the client itself found it malformed, and has told its source why"},
                decisions);
@@ -433,6 +470,10 @@ void Judge::pass_on_refusals() {
 
 void Judge::send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
                          size_t decisions) {
+  if (refusal.reason == RefusalReason::prescaled) {
+    sessions_.refuse(peer, tags, refusal, {prescales_page_, log_.after_confirmation().beat});
+    return;
+  }
   if (log_.state().phase != RunPhase::stopped) {
     log_.count_refusals(decisions);
   }

@@ -9,6 +9,7 @@
 #include "trigger/control/run_control.h"
 #include "trigger/readouts/module_watch.h"
 #include "trigger/sequencer/admission/admission.h"
+#include "trigger/sequencer/intake/menu.h"
 #include "trigger/sequencer/intake/old_decisions.h"
 #include "trigger/sequencer/intake/reprieve.h"
 #include "trigger/sequencer/intake/sessions.h"
@@ -53,6 +54,9 @@ class Judge {
   void on_excess(Peer peer, const Excess& excess);
   void on_own_refusals(Peer peer, uint32_t decisions);
   const std::vector<RefusalTally>& refusals() const { return tallies_; }
+  /// Call it once the log has them in its draft.
+  void set_prescales(const std::vector<TypePrescale>& prescales);
+  const Menu& menu() const { return menu_; }
 
  private:
   /// Decisions of the batch in hand that have the same refusal.
@@ -83,6 +87,7 @@ class Judge {
   // For a valid and timely row of a batch that is taken whole. False if it must be judged by itself.
   bool take(const Batch& batch, uint32_t row, Peer session);
   bool refuse_as_late(const Batch& batch, uint32_t row, Peer session);
+  bool refuse_if_new(const Batch& batch, uint32_t row, Peer session, const Refusal& refusal);
   void check_taken(const Batch& batch, uint32_t row);
   void accept(Waiter waiter, const Candidate& candidate, Origin origin);
   /// So many triggers within these sums have just been numbered.
@@ -100,7 +105,9 @@ class Judge {
   bool precedes_salvage(DetectorTime t) const;
   /// For a decision that is not in the log, and would otherwise get this refusal, or be accepted.
   bool may_be_from_lost_tail(const Candidate& candidate, const std::optional<Refusal>& refusal) const;
-  void refuse(Waiter waiter, const Refusal& refusal);
+  Menu::Line& line_of(const Batch& batch, uint32_t row) { return *lines_[batch.types[row]]; }
+  Menu::Line& line_of(const Candidate& candidate) { return menu_.line_of(type_in(candidate.encoded)); }
+  void refuse(Waiter waiter, Menu::Line& line, const Refusal& refusal);
   void pass_on_refusals();
   void send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, size_t decisions);
 
@@ -124,6 +131,9 @@ class Judge {
   uint64_t checked_rows_ = 0;
   Refused refused_;
   std::vector<RefusalTally> tallies_ = std::vector<RefusalTally>(refusal_reasons);
+  Menu menu_{config_.shares};
+  std::vector<Menu::Line*> lines_;          ///< For the types of the batch in hand.
+  PageNumber prescales_page_;               ///< No refusal by the prescales is told before it is committed.
   std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.
   bool is_late_ = false;                    ///< Whether the batch in hand is.
   size_t too_many_ = 0;  ///< How many of its decisions were refused for lack of the leader's time.
