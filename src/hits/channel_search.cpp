@@ -10,7 +10,7 @@ constexpr int64_t least_allowed_burst = 32;
 constexpr Duration least_mask = 1s;
 
 /// A channel's noise is followed over about so many blocks.
-constexpr int64_t noise_blocks = 32;
+constexpr int64_t noise_blocks = 16;
 
 void start_pedestal(ChannelState& channel, uint16_t median) {
   channel.pedestal = median * ChannelState::parts_of_count;
@@ -108,8 +108,8 @@ bool ChannelSearch::search(LinkId link, SampleBlock& block, absl::FunctionRef<vo
   return has_other_masks;
 }
 
-/// The block, whose samples have this distance in all, counts towards the noise. It counts as at most twice
-/// as noisy as the channel has been, or as one count, so that pulses hardly raise the threshold.
+/// The block, whose samples have this distance in all, counts towards the noise. It counts as within a
+/// quarter of what the channel has had, so that even a long track hardly raises the threshold.
 int32_t ChannelSearch::threshold_of(ChannelState& channel, int64_t distance, int64_t samples) const {
   if (threshold_per_distance_ == 0) {
     channel.distance = 0;
@@ -119,10 +119,10 @@ int32_t ChannelSearch::threshold_of(ChannelState& channel, int64_t distance, int
   static_assert(ChannelState::parts_of_count == block_samples);
   const int64_t known = channel.distance;
   const int64_t seen = samples == block_samples ? distance : distance * block_samples / samples;
-  const int64_t most = std::max<int64_t>(2 * known, ChannelState::parts_of_count);
-  channel.distance =
-      known == 0 ? std::max<int64_t>(seen, 1)
-                 : (known * (noise_blocks - 1) + std::min(seen, most) + noise_blocks / 2) / noise_blocks;
+  const int64_t reach = std::max<int64_t>(known, ChannelState::parts_of_count) / 4;
+  const int64_t counted = std::clamp(seen, known - reach, known + reach);
+  channel.distance = known == 0 ? std::max<int64_t>(seen, 1)
+                                : (known * (noise_blocks - 1) + counted + noise_blocks / 2) / noise_blocks;
   return std::max(threshold_,
                   static_cast<int32_t>(static_cast<double>(channel.distance) * threshold_per_distance_));
 }

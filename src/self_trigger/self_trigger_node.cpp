@@ -137,6 +137,7 @@ class SelfTrigger final : public Machine {
   void learn(const Head& head) {
     is_asking_ = false;
     format_ = head.state.version;
+    excluded_ = head.state.excluded;
     has_run_ = is_open(head.state.phase) && head.state.search;
     const SearchLog last = std::exchange(log_, head.state.search.value_or(SearchLog{}));
     // The leader itself moves the log on only where the samples are gone.
@@ -174,10 +175,13 @@ class SelfTrigger final : public Machine {
     search_.emplace(world_, config_, from, gaps_).learn(log_.terms, from);
   }
 
+  /// But for those whose links are all excluded, since nobody misses them.
   std::vector<std::string> skipped_in(const SearchLog& log) const {
     std::vector<std::string> names;
+    const auto is_excluded = [&](LinkId link) { return excluded_.contains(link); };
     for (const Node& finder : config_.nodes_of(Role::finder)) {
-      if (!log.terms.empty() && log.terms.back().skipped.contains(finder.index)) {
+      if (!log.terms.empty() && log.terms.back().skipped.contains(finder.index) &&
+          !std::ranges::all_of(config_.links_of_readout(finder.index), is_excluded)) {
         names.push_back(finder.name);
       }
     }
@@ -247,6 +251,7 @@ class SelfTrigger final : public Machine {
   std::optional<ClusterSearch> search_;
 
   SearchLog log_;
+  RangeSet<LinkId> excluded_;
   FormatVersion format_ = newest_version;
   bool has_run_ = false;                ///< An open one, in which the log takes notes.
   RunPhase phase_ = RunPhase::stopped;  ///< By the latest heartbeat or head.
