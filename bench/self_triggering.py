@@ -27,6 +27,7 @@ CHANNELS = 64
 SLOW_PERIOD_NS, PACKET_SAMPLES, GAP_SAMPLES = 50_000, 64, 16
 SHAPE = np.exp(-np.arange(-8, 9) ** 2 / 12)  # About six samples wide at half its height.
 PULSE_TIMES_NOISE = 10
+FINDERS, LINK_SAMPLES_A_SECOND = 5, 50 * 1e9 / 640  # Of the profile `deep`.
 SLOW_CONFIG = """
 [detector]
 modules = {modules}
@@ -54,7 +55,7 @@ after = 1
 
 
 def noise_of(wires: Samples) -> Samples:
-    """Each channel's RMS, by its median stretch of 256 samples, so that the file's own tracks do not count."""
+    """Each channel's RMS, by its median stretch of 256 samples, so that its own tracks do not count."""
     heights = (wires - np.median(wires, axis=0))[: len(wires) // 256 * 256].reshape(-1, 256, CHANNELS)
     return np.asarray(np.median(np.sqrt((heights**2).mean(axis=1)), axis=0))
 
@@ -211,16 +212,18 @@ def time_trial(cluster: OwnCluster, name: str, seconds: float) -> None:
         while hits == stale:
             time.sleep(0.02)
             hits = hits_of(cluster)
-        return np.array([time.monotonic(), sum(cluster.cpu_seconds("self_trigger")) / 2, hits])
+        own, finders = (sum(cluster.cpu_seconds(role)) for role in ("self_trigger", "finder"))
+        return np.array([time.monotonic(), own / 2, finders / FINDERS, hits])
 
     run = cluster.text("run", "start").strip()
     time.sleep(2)
     before, first = counters(), time.time_ns()
     time.sleep(seconds)
-    (length, cpu, hits), last = counters() - before, time.time_ns()
+    (length, *cpu, hits), last = counters() - before, time.time_ns()
     stop_after(cluster, last)
     records = [each for each in cluster.objects("list", "--run", run) if first <= each["t"] < last]
-    cells = round(hits / length), f"{cpu / length:.2f}", f"{live_part(cluster, run, first, last):.2%}"
+    cores = " / ".join(f"{each / length:.2f}" for each in cpu)
+    cells = round(hits / length), cores, f"{live_part(cluster, run, first, last):.2%}"
     print_row(name, *cells, round(len(records) / length), *delays_of(cluster, run, records))
 
 
@@ -229,8 +232,7 @@ def measure_speed(options: argparse.Namespace, files: dict[str, Samples], folder
     wires.astype("<u2").tofile(waveform)
     cluster = OwnCluster(options.pluck, folder)
     cluster.init("deep", options.base_port, waveform=waveform)
-    links, samples_a_second = 50, 1e9 / 640
-    threshold = threshold_for(wires, options.hits / links / samples_a_second)
+    threshold = threshold_for(wires, options.hits / LINK_SAMPLES_A_SECOND)
     plain = re.sub(r"(?m)^(# )?tracks_hz = .*", "tracks_hz = 100", cluster.config.read_text())
     plain += f"\n[hits]\nthreshold = {threshold}\nmax_rate_hz = 500_000\n[self_trigger]\n"
     trials = {
@@ -241,7 +243,7 @@ def measure_speed(options: argparse.Namespace, files: dict[str, Samples], folder
     print_heading(
         "Trial",
         "Hits/s",
-        "A self-trigger's cores",
+        "Cores of a self-trigger / a finder",
         "Live",
         "Records/s",
         "Pulse to decision: p50 / p99 ms",
