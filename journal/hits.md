@@ -67,14 +67,10 @@ With six other clusters and a compiler on the same four cores, a finder of 256 M
 ## Not tried
 
 - Loading the next block while this one is summed. Copying and summing now take turns, and copying alone is twice as fast.
-- Subtracting the noise that a link's channels share, and a threshold for each channel.
+- Subtracting the noise that a link's channels share.
 - More than one machine. A follower of 150 finders lets each send 32 KiB at once when it catches up, which may overflow a shallow switch.
 - The finder's slices stay in shared memory until `pluck down`, also if `[hits]` is removed.
 
 ## For the self-trigger
 
-It is not built. What it can rely on is rules H1 to H3, and `HitCollector`, which runs in the simulator. Three things remain to be decided:
-
-- Its clusters must depend on hits alone. Where slices end, and where a long one was cut short as `flooded`, is the same for all followers, but the grouping into batches is not.
-- Two of them agree on which finders to do without only if that is logged. `silent` is each follower's own view.
-- A host whose clock is behind holds the watermark back, and a host that reboots loses its slices. Both need that logged decision too.
+It has [its own entry](self-trigger.md), which also says why each channel can now have a threshold of its own.

@@ -54,7 +54,13 @@ def test_it_has_every_command_and_option():
 
 def test_it_has_every_key_of_the_configuration():
     getter = r'\b(?:section|cluster|host)\.\w+\(\s*"(\w+)"'
-    keys = found(getter, "src/config/load.cpp", "src/config/hit_settings.cpp", "src/config/placement.cpp")
+    keys = found(
+        getter,
+        "src/config/load.cpp",
+        "src/config/hit_settings.cpp",
+        "src/config/self_trigger_settings.cpp",
+        "src/config/placement.cpp",
+    )
     assert not keys - found(r"[`.](\w+)[`\]]", "docs/reference/configuration.md")
 
 
