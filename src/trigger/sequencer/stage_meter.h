@@ -19,8 +19,8 @@ class StageMeter {
   void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts,
                    Duration lag = {});
   /// These builders' hosts stay slow, however quickly others make their parts. But the spell is only known
-  /// to have lasted until their last late part.
-  void count_relieved(const RangeSet<uint32_t>& builders);
+  /// to have lasted until their last late part, or until they were last relieved anew.
+  void count_relieved(uint32_t group, Instant sent, const RangeSet<uint32_t>& builders);
   void count_commit(Duration waited) { times_.commit.add(waited); }
 
   const StageTimes& times() const { return times_; }
@@ -30,17 +30,28 @@ class StageMeter {
   struct Host {
     HostPace pace;
     Duration suspect_for{};
+    Instant last_judged{};
     // Of the period in hand.
     Duration time{};
     uint32_t parts = 0;
     bool was_relieved = false;
     bool was_late = false;
+
+    bool is_judged() const { return parts > 0 || was_relieved; }
+  };
+
+  /// As a group's newest job had them.
+  struct Relieved {
+    Instant sent{};
+    RangeSet<uint32_t> builders;
   };
 
   void compare_hosts(Instant now);
+  void rank(std::vector<Host*> working);
 
   StageTimes times_;
   std::vector<Host> hosts_;
+  std::vector<Relieved> relieved_;
   std::vector<uint32_t> host_of_builder_;
   Instant period_start_ = never;
   SlowestHosts slowest_;

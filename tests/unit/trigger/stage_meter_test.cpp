@@ -18,6 +18,7 @@ Config many_hosts() {
 class Stages : public testing::Test {
  protected:
   /// Every builder makes a part each 100 ms. Those of builder 7 take `store_time`, and the others' 10 ms.
+  /// With no `store_time`, half of its parts are never finished and the others are empty.
   void work(Duration length, Duration store_time, bool is_late = false) {
     std::vector<Part> parts(150);
     for (uint32_t builder = 0; builder < parts.size(); ++builder) {
@@ -26,7 +27,10 @@ class Stages : public testing::Test {
     }
     parts[7].was_late = is_late;
     for (const Instant end = now + length; now < end; now += 100ms) {
-      meter.count_relieved(relieved);
+      if (store_time == 0ns && parts.size() == 150 && end - now <= length / 2) {
+        parts.erase(parts.begin() + 7);
+      }
+      meter.count_relieved(0, now, relieved);
       meter.count_batch(0, now, now, now, parts);
     }
   }
@@ -84,6 +88,32 @@ TEST_F(Stages, ARelievedHostWasSlowUntilItsLastLatePart) {
   relieved = {};
   work(5s, 20ms);
   EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
+}
+
+TEST_F(Stages, AHostThatIsTooSlowToFinishAPartInEachPeriodStaysNamed) {
+  for (int round = 0; round < 5; ++round) {
+    work(2s, 900ms);
+    work(6s, 0ns);
+    EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");
+    EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 2s * (round + 1));
+  }
+  work(30s, 0ns);
+  EXPECT_NE(meter.slowest(now).hosts.at(0).host, "builder-7");
+  work(3s, 900ms);
+  EXPECT_LE(meter.slowest(now).hosts.at(0).slow_for, 4s);
+}
+
+TEST_F(Stages, AHostThatFinishesNothingWasSlowUntilItWasLastRelievedAnew) {
+  relieved.add({7, 8});
+  work(13s, 0ns);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 2s);
+  meter.count_relieved(0, now - 1s, {});  // A job that was overtaken shows no end of the relief.
+  work(4s, 0ns);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 2s);
+  meter.count_relieved(0, now, {});
+  work(4s, 0ns);
+  EXPECT_GE(meter.slowest(now).hosts.at(0).slow_for, 10s);
 }
 
 TEST_F(Stages, AnIdleClusterNamesNobody) {

@@ -186,7 +186,7 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
     confirm_rank(line);
   }
   for (const FinishedJob& job : report.jobs) {
-    parts_.stages.count_relieved(job.relieved);
+    parts_.stages.count_relieved(job.group, job.sent, job.relieved);
     parts_.stages.count_batch(job.group, job.created, job.sent, job.reported, job.parts, job.lag);
   }
   if (report.bytes_fetched > 0) {
