@@ -187,7 +187,10 @@ std::vector<ModuleId> ClaimBook::overfull_modules(
 }
 
 /// Samples that both kinds of trigger need count once. An awaited node has no cover.
-bool ClaimBook::is_overfull(const Readout& readout) const {
+std::optional<bool> ClaimBook::is_overfull(const Readout& readout) const {
+  if (is_resting(readout)) {
+    return std::nullopt;
+  }
   for (ModuleId place; readout.awaited_by > 0 && place.value < readout.modules.size(); ++place) {
     const ModuleId module = readout.modules[place.value];
     int64_t size = narrowed_demand_.size(module);
@@ -195,6 +198,9 @@ bool ClaimBook::is_overfull(const Readout& readout) const {
       continue;
     }
     if (size <= hold_samples_) {
+      if (readout.is_silent) {
+        return std::nullopt;
+      }
       size += length_of(SampleSet{demand_.counted().ranges(module, all_time, SIZE_MAX)} -
                         SampleSet{narrowed_demand_.ranges(module, all_time, SIZE_MAX)});
     }
@@ -277,7 +283,6 @@ SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, const Sa
 /// What the node has never had goes first, in parts. What has changed besides goes in one Keep, since more
 /// changes could outrun its parts for ever. Returns where the node is behind if it takes this Keep.
 ClaimBook::Spans ClaimBook::put_changes(Readout& readout, Keep& keep) {
-  readout.is_overfull = is_overfull(readout);
   for (const ModuleId module : readout.modules) {
     spread_changes(module);
   }
@@ -316,10 +321,12 @@ Keep ClaimBook::next_keep(uint32_t index) {
   const TriggerId through = put_off_.first() ? *put_off_.first() - 1 : claimed_;
   Keep keep{.epoch = epoch_, .serial = ++serial_, .through = through, .changes = KeepChanges{readout.base}};
   keep.next_windows = next_windows_;
-  if (is_resting(readout)) {
+  const std::optional<bool> is_too_much = is_overfull(readout);
+  if (!is_too_much) {
     keep.changes->is_last = false;
     readout.unanswered.push_back({keep.serial, readout.behind});
   } else {
+    readout.is_overfull = *is_too_much;
     Spans left = put_changes(readout, keep);
     keep.changes->is_last = !readout.is_overfull && std::ranges::all_of(left, &SampleSet::empty);
     readout.is_urgent = !keep.changes->is_last && !readout.is_passed_over;
@@ -358,6 +365,7 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
 
 void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
   Readout& node = readouts_[readout];
+  node.is_silent = is_silent;
   const bool was_passed_over = std::exchange(node.is_passed_over, is_silent || node.is_overfull);
   if (was_passed_over && !node.is_passed_over) {
     node.is_urgent = true;

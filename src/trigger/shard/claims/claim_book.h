@@ -100,6 +100,7 @@ class ClaimBook {
     Instant completed_at;     ///< When that went out.
     Duration rest{};          ///< From then on.
     bool is_urgent = false;
+    bool is_silent = false;
     bool is_passed_over = false;
     bool is_overfull = false;
     bool has_own_time = false;
@@ -115,7 +116,8 @@ class ClaimBook {
   };
 
   static ModuleId place_of(ModuleId module, const Readout& readout);
-  bool is_overfull(const Readout& readout) const;
+  /// Nothing while it rests, or if it is silent and only a walk through all claims would tell.
+  std::optional<bool> is_overfull(const Readout& readout) const;
   bool is_resting(const Readout& readout) const;
   void note_endangered(const Rows& rows);
   ModuleList awaited_modules(const TriggerRow& row, const SharedLinks& awaited) const;
