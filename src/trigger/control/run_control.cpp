@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/limit.h"
 #include "log/archive_places.h"
 #include "log/clock_offsets.h"
 #include "log/damaged_volumes.h"
@@ -16,6 +17,9 @@ namespace pluck {
 namespace {
 
 constexpr size_t max_waiting_replies = 65536;
+/// A run is rolled over an hour before it would run out of numbers at 1 MHz. Only named scenarios shrink it.
+constexpr size_t nearly_all_numbers = max_trigger_number - UINT32_MAX;
+constexpr Limit most_triggers{"triggers of a run", nearly_all_numbers, nearly_all_numbers};
 /// Links that are well report sooner. For those that are not, a client's time limit may be too short.
 constexpr Duration longest_roll = 1s;
 /// For a storage node that has just come back to be dialled, and to take pages.
@@ -270,6 +274,12 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   }
   if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
     restate_start();
+  }
+  if (const LogState& state = log_.state();
+      state.phase == RunPhase::running && state.counts.accepted >= most_triggers() && clock_.is_set()) {
+    // It is tried again while the next number is not reserved.
+    std::ignore = carry_out_once(
+        {.action = RollRun{.run = state.run + 1, .comment = "the last run had no more numbers"}});
   }
   finish_runs();
   prefix_.step();

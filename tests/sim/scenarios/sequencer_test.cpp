@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "core/limit.h"
 #include "format/configuration.h"
 #include "format/pace_messages.h"
 #include "sim/scenarios/scenario.h"
@@ -32,17 +33,28 @@ class Listener {
   decltype(SimNetwork::tap) earlier_;
 };
 
-class Sequencer : public Scenario {};
+class Sequencer : public Scenario {
+ protected:
+  void TearDown() override {
+    Scenario::TearDown();
+    Limit::shrink = nullptr;
+  }
+};
 
-TEST_P(Sequencer, TriggersThatWaitForASilentNodeLeaveOthersAQuarterOfThePlaces) {
-  constexpr int places = 4096;  // What the reserved share leaves of 2^20.
+constexpr int places = 4096;  // What the reserved share leaves of 2^20.
+
+Config with_few_places() {
   Config config = small_config();
   config.detector.sample_period = 1ms;
   config.shares = {{"reserved", 255.0 / 256}};
   config.buffer = 6s;
   config.hold = 256 * 500ms;
   config.max_wait = 256 * 2s;
-  Trial& trial = begin(config);
+  return config;
+}
+
+TEST_P(Sequencer, TriggersThatWaitForASilentNodeLeaveOthersAQuarterOfThePlaces) {
+  Trial& trial = begin(with_few_places());
   trial.faults.pause(trial.node(Role::readout, 1).id, 4s);
   trial.run_for(2s);
   std::vector<const Attempt*> on_silent;
@@ -53,6 +65,51 @@ TEST_P(Sequencer, TriggersThatWaitForASilentNodeLeaveOthersAQuarterOfThePlaces) 
   EXPECT_EQ(std::ranges::count(on_silent, RefusalReason::busy, &Attempt::refusal), places / 4);
   EXPECT_EQ(answered(trial.submit(decision(module(0))), 250ms).complete, true);
   EXPECT_EQ(answered(*on_silent.front()).complete, true);
+}
+
+TEST_P(Sequencer, SoDoTriggersThatComeEarly) {
+  Trial& trial = begin(with_few_places());
+  std::vector<const Attempt*> early;
+  while (early.size() < places) {
+    early.push_back(&trial.submit(decision(module(3), 5s)));
+  }
+  trial.run_for(1s);
+  EXPECT_EQ(std::ranges::count(early, RefusalReason::busy, &Attempt::refusal), places / 4);
+  EXPECT_EQ(answered(trial.submit(decision(module(3))), 250ms).complete, true);
+  EXPECT_EQ(answered(*early.front()).complete, true);
+}
+
+TEST_P(Sequencer, TriggersThatWaitForASilentNodeTakeNoPlacesOnTheOthers) {
+  constexpr int windows = 64;
+  Limit::shrink = [](const Limit& limit) {
+    return limit.name == "windows on a node" ? size_t{windows} : limit.usual;
+  };
+  Config config = small_config();
+  config.buffer = 8s;
+  Trial& trial = begin(config);
+  trial.faults.pause(trial.node(Role::readout, 1).id, 6s);
+  trial.run_for(2s);
+  std::vector<const Attempt*> waiting;
+  while (waiting.size() < windows * 3 / 4) {
+    waiting.push_back(&trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{1}, ModuleId{3}}})));
+    trial.run_for(50ms);
+  }
+  EXPECT_EQ(answered(trial.submit(decision(module(0))), 250ms).complete, true);
+  for (const Attempt* each : waiting) {
+    EXPECT_EQ(answered(*each).complete, true);
+  }
+}
+
+TEST_P(Sequencer, RollsARunOverBeforeItRunsOutOfNumbers) {
+  Limit::shrink = [](const Limit& limit) {
+    return limit.name == "triggers of a run" ? size_t{10} : limit.usual;
+  };
+  Trial& trial = begin();
+  for (int count = 0; count < 25; ++count) {
+    EXPECT_EQ(answered(trial.submit(decision())).complete, true);
+  }
+  EXPECT_EQ(trial.ledger.state().run, RunNumber{3});
+  EXPECT_EQ(trial.ledger.state().counts.accepted, 5);
 }
 
 TEST_P(Sequencer, ClientsAreAskedToSpaceTheirBatchesOnlyWhileManyAsk) {

@@ -37,6 +37,7 @@ Admission::Admission(const TriggerContext& context, LogWriter& log, Shards& shar
       disks_(context, log, needs, job_interval(context.config, shards.groups())),
       lag_(context.config, modules.readouts()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
+      max_windows_(most_windows_on_a_node(context.config, max_unsaved(context))),
       groups_(shards.groups().size()) {
   const Config& config = context.config;
   std::vector<TypeShare> parts{{"", 1}};
@@ -49,7 +50,7 @@ Admission::Admission(const TriggerContext& context, LogWriter& log, Shards& shar
                        .wait = Duration{part_of(config.max_wait.count(), share)},
                        .hold_samples = part_of(hold_samples_, share),
                        .max_triggers = part_of(max_unsaved(context), share),
-                       .max_windows = part_of(max_claimed_windows, share)});
+                       .max_windows = part_of(max_windows_, share)});
   }
 }
 
@@ -90,6 +91,11 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   }
   if (!scattered_.has_room(candidate.window, modules, candidate.is_modest || has_own_room(share), now)) {
     return busy("backlog of late triggers is full");
+  }
+  // Like those that wait for a silent node, they must leave the others some of the places.
+  if (is_crowded() && candidate.window.end > now + shares_[0].wait && !has_own_room(share)) {
+    refused_early_at_ = context_.world.now();
+    return busy("backlog of early triggers is full");
   }
   if (!disks_.admit(bytes, share)) {
     return no_room("storage has no room for this record");
@@ -237,7 +243,7 @@ bool Admission::is_crowded_by_parked() const {
 /// Triggers that wait for a silent node must leave the others some of the places.
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
   return (is_crowded() && !modules_.is_reachable(module) && !has_own_room(share)) ||
-         !needs_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
+         !needs_.has_fewer_windows(module, share > 0 ? max_windows_ : shares_[0].max_windows);
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
@@ -406,6 +412,7 @@ void Admission::review_groups() {
 
 std::vector<Inhibit> Admission::inhibits() const {
   const bool any_takes_large = std::ranges::any_of(groups_, &Group::takes_large);
+  const bool refuses_early = is_crowded() && refused_early_at_ > context_.world.now() - shares_[0].wait;
   std::vector<Inhibit> inhibits;
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     const std::optional<std::string> type =
@@ -413,7 +420,7 @@ std::vector<Inhibit> Admission::inhibits() const {
     if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
     } else if (disks_.refuses_large(share) || scattered_.is_refusing() ||
-               (!any_takes_large && !has_own_room(share))) {
+               (refuses_early && !has_own_room(share)) || (!any_takes_large && !has_own_room(share))) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {

@@ -91,7 +91,6 @@ class Admission {
     bool is_modest;
   };
   std::optional<DeadCause> busy_everywhere(Asker asker = {}) const;
-  bool keeps_refusing_for_room(Duration length) const { return disks_.keeps_refusing(length); }
   bool is_busy(ModuleId module, Asker asker = {}) const;
   /// Whether places are short, and the triggers that wait for unreachable nodes have half of them.
   bool is_crowded_by_parked() const;
@@ -171,6 +170,8 @@ class Admission {
   DiskRoom disks_;
   ClaimLag lag_;
   int64_t hold_samples_;
+  int64_t max_windows_;  ///< On one readout node, of all shares.
+  Instant refused_early_at_{};
   std::vector<Share> shares_;
 
   bool is_stalled_ = false;

@@ -107,7 +107,7 @@ void Needs::add_uncounted(const Rows& rows, int64_t sign) {
 }
 
 int64_t Needs::add_counted(const TriggerRow& row, std::span<const ModuleId> modules) {
-  add_windows(row, 1);
+  add_windows(modules, 1);
   const SampleRange frames = whole_frames(row.samples);
   if (!shares_.empty()) {
     shares_[row.share].counted_.add(frames, row.modules);
@@ -115,9 +115,9 @@ int64_t Needs::add_counted(const TriggerRow& row, std::span<const ModuleId> modu
   return all_.counted_.add(frames, modules);
 }
 
-void Needs::add_windows(const TriggerRow& row, int64_t sign) {
-  windows_ += sign * std::ssize(row.modules);
-  for (const ModuleId module : row.modules) {
+void Needs::add_windows(std::span<const ModuleId> modules, int64_t sign) {
+  windows_ += sign * std::ssize(modules);
+  for (const ModuleId module : modules) {
     set_windows_[sets_.of_module[module.value]] += sign;
   }
 }
@@ -180,6 +180,7 @@ void Needs::narrow(const Rows& rows, const SharedLinks& awaited) {
           before != nullptr ? modules_left(row, before) : ModuleList(row.modules.begin(), row.modules.end()),
           modules_left(row, awaited), std::back_inserter(freed));
       all_.counted_.remove(whole_frames(row.samples), freed);
+      add_windows(freed, -1);
       add_narrowed(row, before == nullptr ? 1 : 0);
     }
   }
@@ -216,7 +217,7 @@ void Needs::set_parked(const TriggerRow& row, Narrowed& narrowed, bool is_parked
   }
   const int64_t sign = is_parked ? 1 : -1;
   parked_triggers_ += sign;
-  parked_windows_ += sign * std::ssize(row.modules);
+  parked_windows_ += sign * std::ssize(left);
 }
 
 void Needs::add_narrowed(const TriggerRow& row, int64_t sign) {
@@ -227,13 +228,15 @@ void Needs::add_narrowed(const TriggerRow& row, int64_t sign) {
 }
 
 void Needs::remove_counted(const TriggerRow& row) {
-  add_windows(row, -1);
   const SampleRange frames = whole_frames(row.samples);
   if (auto narrowed = narrowed_.extract(row.id); narrowed.empty()) {
     all_.counted_.remove(frames, row.modules);
+    add_windows(row.modules, -1);
   } else {
     set_parked(row, narrowed.mapped(), false);
-    all_.counted_.remove(frames, modules_left(row, narrowed.mapped().awaited));
+    const ModuleList left = modules_left(row, narrowed.mapped().awaited);
+    all_.counted_.remove(frames, left);
+    add_windows(left, -1);
     add_narrowed(row, -1);
     if (narrowed_.empty()) {
       narrowed_.rehash(0);

@@ -100,7 +100,7 @@ class Needs {
   /// On any module.
   std::optional<SampleIndex> first_needed() const;
 
-  /// Of all triggers, once for each of their modules.
+  /// Of all triggers, once for each module that they claim.
   int64_t windows() const { return windows_; }
   int64_t parked_windows() const { return parked_windows_; }
   int64_t parked_triggers() const { return parked_triggers_; }
@@ -122,7 +122,7 @@ class Needs {
   void add_uncounted(const Rows& rows, int64_t sign);
   /// Returns as Demand::add(). Its share counts it on all of its modules in any case.
   int64_t add_counted(const TriggerRow& row, std::span<const ModuleId> modules);
-  void add_windows(const TriggerRow& row, int64_t sign);
+  void add_windows(std::span<const ModuleId> modules, int64_t sign);
   /// Returns those that were uncounted.
   Rows take_uncounted(const Rows& rows);
   void remove_counted(const TriggerRow& row);
