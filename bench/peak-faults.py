@@ -39,6 +39,8 @@ WAITING_S = 3
 RECOVERY_S = 2.5
 AFTER_RETURN_S = 5
 HEALTH_LIMIT_S = 120
+# Until the rings hold the windows of the latest decisions.
+FILLING_S = 2.5
 
 
 class Rig(OwnCluster):
@@ -88,6 +90,8 @@ def new_rig(options: argparse.Namespace) -> Iterator[Rig]:
         rig = Rig(options, Path(folder))
         try:
             run_together([rig.up_command(host) for host in rig.hosts()])
+            rig.await_health()
+            time.sleep(FILLING_S)
             yield rig
         finally:
             rig.send(rig.hosts(), signal.SIGCONT)
@@ -190,7 +194,6 @@ def main() -> None:
                 print(f"{case}: {change_the_leader(rig, how, beside)}", flush=True)
     for case in (case for case in options.cases if case in LOSSES):
         with new_rig(options) as rig:
-            rig.await_health()
             print(f"{case}: {lose_hosts(rig, LOSSES[case](rig))}", flush=True)
 
 

@@ -1,6 +1,6 @@
 # With very short volumes, a dead host is not written off for room
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking recorded requests against the promises.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A write-off needs 5 s in which the archive has nothing left to free. Even an empty volume is cut for its age, and each one begins those 5 s again.
 
-**Not tried.** Merely not to begin them again would write a host off just after a full volume was freed, before its room shows, and so give up samples in vain. `WriteOffs` would have to remember which of the volumes being freed were empty, which the log no longer lists.
+The default was affected too, though later. As the disks fill, volumes are cut ever smaller, and each that is freed lets a few triggers in. 200 waiting triggers so cost 44 to 50 s of refusals.
 
-**Test.** `AbsentReadouts.AreWrittenOffThoughVolumesAreShort` is expected to fail.
+**Fix.** The archive now only has to keep up: it must have had nothing to do at some moment of every 2.5 s. Refusals for room count as one shortage through pauses of that length. A volume that was full when the shortage began has long shown its room when the 5 s end, so no samples are given up in vain for it.
+
+**Tests.** `AbsentReadouts.AreWrittenOffThoughVolumesAreShort` and `AreWrittenOffSoonAfterTheirLogBeginsToCostOtherTriggers`
