@@ -20,14 +20,14 @@ using Attempts = std::vector<const Attempt*>;
 
 class Menus : public Scenario {
  protected:
-  Decision typed(const std::string& type, Duration length = 10ms, Selector selector = AllModules{}) {
-    Decision made = decision(std::move(selector), 0s, length);
+  Decision typed(const std::string& type, Duration window = 10ms, Selector selector = AllModules{}) {
+    Decision made = decision(std::move(selector), 0s, window);
     made.type = type;
     return made;
   }
-  Decision dump(Duration length) {
+  Decision dump(Duration window) {
     Decision made = typed("noisy", 1s);
-    made.after = length - made.before;
+    made.after = window - made.before;
     made.dump = true;
     return made;
   }
