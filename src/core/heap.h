@@ -57,6 +57,33 @@ class HeapTrimmer {
   uint64_t stuck_ = 0;  ///< What a recent trim left, mostly for sharing pages with what is in use.
 };
 
+/// At high rates a trigger node's heap grows and shrinks by megabytes all the time, and page faults would
+/// take up to a third of its sequencer. So while it takes more than a core, its first arena grows by huge
+/// pages, and the others keep more at their ends. Not for longer, since the kernel fills again what a trim
+/// has given back.
+class HeapGear {
+ public:
+  struct Process {
+    std::function<Duration()> processor_time;
+    std::function<void(bool is_busy)> shift;
+  };
+
+  static constexpr Duration interval = 200ms;
+  static constexpr Duration time_to_calm = 3s;
+
+  static Process this_process();
+  explicit HeapGear(Process process)
+      : process_(std::move(process)), processor_time_(process_.processor_time()) {}
+
+  /// Call it once in each `interval`.
+  void step();
+
+ private:
+  Process process_;
+  Duration processor_time_;
+  int64_t steps_left_ = 0;  ///< Until it counts as calm.
+};
+
 /// Empties a vector that is filled again and again. It keeps its memory, unless that is a burst's.
 template <class T>
 void clear_for_reuse(std::vector<T>& items) {

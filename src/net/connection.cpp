@@ -68,6 +68,7 @@ Connection::Outcome Connection::read(FrameReader::Room scratch, const FrameReade
 Connection::Outcome Connection::read_turn(FrameReader::Room scratch, const FrameReader::Deliver& deliver) {
   size_t scratch_bytes = 0;
   size_t all_bytes = 0;
+  has_used_up_turn_ = false;
   while (scratch_bytes < turn_scratch_bytes && all_bytes < turn_bytes) {
     std::array<iovec, 3> vectors{};
     std::ranges::transform(reader_.rooms(scratch), vectors.begin(),
@@ -82,11 +83,12 @@ Connection::Outcome Connection::read_turn(FrameReader::Room scratch, const Frame
       return Outcome::rejected;
     }
     if (count < total_length(vectors)) {
-      break;
+      return Outcome::done;
     }
     scratch_bytes += vectors.back().iov_len;
     all_bytes += count;
   }
+  has_used_up_turn_ = true;
   return Outcome::done;
 }
 

@@ -30,6 +30,8 @@ class Connection {
   void move_to(asio::io_context& io);
   /// As clamp_window().
   void limit_window(uint64_t bytes);
+  /// Whether the last read() may have left bytes behind.
+  bool has_used_up_turn() const { return has_used_up_turn_; }
 
  private:
   static constexpr size_t largest_low_water = 1U << 20;
@@ -43,6 +45,7 @@ class Connection {
   size_t low_water_ = 1;
   /// To suit a low-water mark the kernel may raise a window's limit.
   size_t most_low_water_ = largest_low_water;
+  bool has_used_up_turn_ = false;
 };
 
 }  // namespace pluck

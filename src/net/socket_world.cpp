@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -23,6 +24,7 @@
 #include "net/frame.h"
 #include "net/network_counts.h"
 #include "net/payload_loans.h"
+#include "net/round_pace.h"
 #include "net/seats.h"
 #include "net/upkeep.h"
 
@@ -66,6 +68,14 @@ Async<> keep_trimming_heap() {
   }
 }
 
+Async<> keep_gearing_heap() {
+  HeapGear gear(HeapGear::this_process());
+  for (;;) {
+    co_await sleep_for(HeapGear::interval);
+    gear.step();
+  }
+}
+
 /// What all the worlds of a process have sent and received. Each adds its part once in a round.
 struct SharedCounts {
   std::mutex mutex;
@@ -88,6 +98,9 @@ class AsioWorld final : public SocketWorld {
                        .standing = config.standing,
                        .addresses = addresses_of(config),
                        .format = format_of(config)};
+    } else {
+      pace_.emplace(now());
+      spawn(io_, keep_gearing_heap());
     }
     if (config.node(self).role == Role::builder) {
       PayloadArena::enable();
@@ -201,6 +214,9 @@ class AsioWorld final : public SocketWorld {
   void run(Machine& machine) override {
     machine_ = &machine;
     step_due_ = true;
+    if (pace_) {
+      ::prctl(PR_SET_TIMERSLACK, 1);  // A rest must not make a step late.
+    }
     while (true) {
       report_closed();
       if (std::exchange(step_due_, false) || now() >= step_at_) {
@@ -333,6 +349,9 @@ class AsioWorld final : public SocketWorld {
         : parent_(parent), world_(std::make_unique<AsioWorld>(parent.config_, parent.secret_)) {
       world_->is_node_ = parent.is_node_;
       world_->started_with_ = parent.started_with_;
+      if (parent.pace_) {
+        world_->pace_.emplace(parent.now());
+      }
       world_->started_at_ = parent.started_at_;
       world_->counts_.process = parent.counts_.process;
       world_->shared_ = parent.shared_;
@@ -501,10 +520,28 @@ class AsioWorld final : public SocketWorld {
 
   void gather_events() {
     if (!step_due_ && closed_.empty() && now() < step_at_) {
+      wait_for_event();
+    }
+    for (int handlers = 0; handlers < max_handlers_per_round && io_.poll_one() > 0; ++handlers) {
+    }
+  }
+
+  void wait_for_event() {
+    if (pace_) {
+      std::this_thread::sleep_until(std::min(step_at_, pace_->on_idle(now())));
+    }
+    if (now() < step_at_) {
       set_alarm();
       io_.run_one();
     }
-    for (int handlers = 0; handlers < max_handlers_per_round && io_.poll_one() > 0; ++handlers) {
+    if (pace_) {
+      pace_->on_wake(now());
+    }
+  }
+
+  void hurry() {
+    if (pace_) {
+      pace_->hurry(now());
     }
   }
 
@@ -578,6 +615,9 @@ class AsioWorld final : public SocketWorld {
       return channel->connection.socket().is_open();
     };
     const Connection::Outcome outcome = channel->connection.read(scratch_.span(), deliver);
+    if (channel->connection.has_used_up_turn()) {
+      hurry();
+    }
     if (outcome == Connection::Outcome::done) {
       await(channel, Tcp::socket::wait_read, readable_);
     } else if (outcome == Connection::Outcome::rejected) {
@@ -612,6 +652,7 @@ class AsioWorld final : public SocketWorld {
       const Connection::Outcome outcome = channel->connection.write();
       if (outcome == Connection::Outcome::blocked) {
         await(channel, Tcp::socket::wait_write, writable_);
+        hurry();
       } else if (outcome == Connection::Outcome::ended) {
         close(channel->peer);
       }
@@ -659,6 +700,7 @@ class AsioWorld final : public SocketWorld {
   Instant step_at_ = never;
   asio::steady_timer alarm_{io_};
   Instant alarm_at_ = never;
+  std::optional<RoundPace> pace_;  ///< In the threads of a trigger node.
 
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;

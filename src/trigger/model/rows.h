@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -42,6 +43,12 @@ struct TriggerRow {
 /// It never changes, so any thread may read it. What is learnt about its rows later is kept in RowSets, by
 /// the thread that learns it. It is so small that a row which lingers may keep all of it in memory.
 struct TriggerBatch {
+  /// Neighbouring rows whose first waiters are of one session.
+  struct Run {
+    Peer session;
+    RowSet rows;
+  };
+
   TriggerBatch() = default;
   TriggerBatch(const TriggerBatch&) = delete;
   TriggerBatch& operator=(const TriggerBatch&) = delete;
@@ -53,6 +60,8 @@ struct TriggerBatch {
   bool is_inherited = false;     ///< From an earlier leader.
   std::vector<TriggerRow> rows;  ///< From one to RowSet::capacity.
   std::vector<ModuleId> modules;
+  std::vector<uint8_t> places;       ///< For each of those, that of its row.
+  absl::InlinedVector<Run, 3> runs;  ///< They cover all rows.
 };
 
 /// Rows, for one who has their batch already.
@@ -148,6 +157,32 @@ class Rows {
     }
     return groups;
   }
+  /// Calls `visit(module, value_of(row))` for each module of those of the rows that are in the set.
+  ///
+  /// A loop over a row's modules costs a wrong guess at its end, which is more than most visits do. So a
+  /// whole batch goes in one loop.
+  template <class ValueOf, class Visit>
+  void for_each_window(RowSet set, ValueOf value_of, Visit visit) const {
+    if (set &= set_; set != RowSet::below(batch_->rows.size())) {
+      for (const uint32_t place : set) {
+        const auto value = value_of((*this)[place]);
+        for (const ModuleId module : (*this)[place].modules) {
+          visit(module, value);
+        }
+      }
+      return;
+    }
+    std::array<std::invoke_result_t<ValueOf, const TriggerRow&>, RowSet::capacity> values{};
+    std::ranges::transform(batch_->rows, values.begin(), value_of);
+    const uint8_t* place = batch_->places.data();
+    for (const ModuleId module : batch_->modules) {
+      visit(module, values[*place++]);
+    }
+  }
+  template <class ValueOf, class Visit>
+  void for_each_window(ValueOf value_of, Visit visit) const {
+    for_each_window(set_, value_of, visit);
+  }
   /// For rows that have left the cache, so that their misses overlap.
   void prefetch() const {
     for (const TriggerRow& row : *this) {
@@ -155,6 +190,7 @@ class Rows {
       __builtin_prefetch(&row.decision);
     }
     pluck::prefetch(batch_->modules.data(), std::min(batch_->modules.size(), usual_windows));
+    pluck::prefetch(batch_->places.data(), std::min(batch_->places.size(), usual_windows));
   }
   /// Each row counts once for each of its modules.
   size_t windows() const {

@@ -28,26 +28,24 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
   }
 }
 
-void RecordedTimes::note_end(DetectorTime end, std::span<const ModuleId> modules) {
-  PLUCK_CHECK(modules.empty() || modules.back().value < ends_.size());
-  for (const ModuleId module : modules) {
-    ends_[module.value] = std::max(ends_[module.value], end);
-  }
+inline void RecordedTimes::note_end(ModuleId module, DetectorTime end) {
+  PLUCK_CHECK(module.value < ends_.size());
+  ends_[module.value] = std::max(ends_[module.value], end);
 }
 
 void RecordedTimes::add(TimeRange window, std::span<const ModuleId> modules) {
   add_window(all_.times, window);
-  note_end(window.end, modules);
+  for (const ModuleId module : modules) {
+    note_end(module, window.end);
+  }
 }
 
 void RecordedTimes::add(const Rows& rows, RowSet complete) {
-  RowSet with_samples;
-  for (const uint32_t place : complete) {
-    if (const TriggerRow& row = rows[place]; !row.samples.empty()) {
-      with_samples.add(place);
-      note_end(row.window.end, row.modules);
-    }
-  }
+  const RowSet with_samples =
+      complete & rows.where([](const TriggerRow& row) { return !row.samples.empty(); });
+  rows.for_each_window(
+      with_samples, [](const TriggerRow& row) { return row.window.end; },
+      [this](ModuleId module, DetectorTime end) { note_end(module, end); });
   add_windows(all_.times, rows, with_samples);
 }
 

@@ -43,7 +43,7 @@ class RecordedTimes {
   std::vector<RecordedLag> lags(std::span<const ReadoutState> readouts) const;
 
  private:
-  void note_end(DetectorTime end, std::span<const ModuleId> modules);
+  void note_end(ModuleId module, DetectorTime end);
 
   const Config& config_;
   NodeSets sets_;

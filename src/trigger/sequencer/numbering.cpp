@@ -5,6 +5,27 @@ namespace {
 
 /// A batch goes into one page, and a decision may have megabytes of hits. The last one may pass this.
 constexpr size_t most_decision_bytes = 1U << 20;
+/// A porter's core has just written the batch, so each line of each column is a miss.
+constexpr uint32_t rows_per_prefetch = 32;
+
+void prefetch_rows(const Batch& batch, uint32_t begin) {
+  if (begin >= batch.size()) {
+    return;
+  }
+  const uint32_t count = std::min(rows_per_prefetch, batch.size() - begin);
+  prefetch(&batch.tags[begin], count);
+  prefetch(&batch.traits[begin], count);
+  prefetch(&batch.ids[begin], count);
+  prefetch(&batch.fingerprints[begin], count);
+  prefetch(&batch.windows[begin], count);
+  prefetch(&batch.samples[begin], count);
+  prefetch(&batch.module_starts[begin], count);
+  prefetch(&batch.encoded_starts[begin], count);
+  // Where their modules begin is not in the cache yet.
+  const size_t per_row = batch.modules.size() / batch.size() + 1;
+  const size_t first = batch.modules.size() * begin / batch.size();
+  prefetch(batch.modules.data() + first, std::min(per_row * count, batch.modules.size() - first));
+}
 
 }  // namespace
 
@@ -17,6 +38,12 @@ Numbering::Numbering(const Geometry& detector, const LogState& log, Hooks hooks)
 TriggerId Numbering::add(const Batch& batch, uint32_t row, Peer session, bool overtakes) {
   if (decisions_.owners.empty() || decisions_.owners.back().view().data() != batch.encoded.view().data()) {
     decisions_.owners.push_back(batch.encoded);
+  }
+  if (row == 0) {
+    prefetch_rows(batch, 0);
+  }
+  if (row % rows_per_prefetch == 0) {
+    prefetch_rows(batch, row + rows_per_prefetch);
   }
   const Batch::Traits& traits = batch.traits[row];
   TriggerRow& trigger = maker_.next_row();

@@ -16,13 +16,11 @@ class StatusCounts {
                 .modules = std::vector<ModuleStatus>(detector.modules)} {}
 
   void count_accepted(const Rows& rows) {
-    for (const TriggerRow& row : rows) {
-      const uint64_t bytes = detector_.module_bytes(row.samples);
-      for (const ModuleId module : row.modules) {
-        ++status_.modules[module.value].triggers;
-        status_.modules[module.value].bytes += bytes;
-      }
-    }
+    rows.for_each_window([this](const TriggerRow& row) { return detector_.module_bytes(row.samples); },
+                         [this](ModuleId module, uint64_t bytes) {
+                           ++status_.modules[module.value].triggers;
+                           status_.modules[module.value].bytes += bytes;
+                         });
   }
 
   void count_saved(const Rows& rows, RowSet incomplete, Instant now) {

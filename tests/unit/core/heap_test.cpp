@@ -172,6 +172,29 @@ TEST(OwnHeap, StillPrefersHugePagesAfterATrim) {
   EXPECT_EXIT(in_a_process_of_its_own(), testing::ExitedWithCode(0), "");
 }
 
+TEST(HeapGear, ShiftsUpAtOnceAndDownOnlyAfterACalm) {
+  Duration processor_time = 1h;
+  std::vector<bool> shifts;
+  HeapGear gear({[&] { return processor_time; }, [&](bool is_busy) { shifts.push_back(is_busy); }});
+  const auto run = [&](int percent, Duration length) {
+    for (; length > 0s; length -= HeapGear::interval) {
+      processor_time += HeapGear::interval * percent / 100;
+      gear.step();
+    }
+  };
+  run(90, 10s);
+  EXPECT_TRUE(shifts.empty());
+  run(150, HeapGear::interval);
+  EXPECT_EQ(shifts, std::vector{true});
+  run(0, HeapGear::time_to_calm - HeapGear::interval);
+  run(150, 10s);
+  EXPECT_EQ(shifts, std::vector{true});
+  run(50, HeapGear::time_to_calm);
+  EXPECT_EQ(shifts, (std::vector{true, false}));
+  run(0, 10s);
+  EXPECT_EQ(shifts.size(), 2);
+}
+
 TEST(ClearForReuse, KeepsRoomForAsMuchAgainButNotForAPastBurst) {
   std::vector<uint64_t> items(1'000'000);
   clear_for_reuse(items);

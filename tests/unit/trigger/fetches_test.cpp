@@ -32,7 +32,16 @@ class FetchesTest : public testing::Test {
     RowsByShard parts;
     parts[0] = set_of({0, 1});
     parts[1] = set_of({1, 2});
-    fetches_.add({rows_on({{}, {}, {}})}, parts);
+    fetches_.add({rows_on({{}, {}, {}})}, parts, now_);
+  }
+
+  /// Other fetches, of so many rows in all.
+  void add_others(size_t rows) {
+    for (; rows > 0; --rows) {
+      RowsByShard parts;
+      parts[0] = set_of({0});
+      fetches_.add({rows_on({{}})}, parts, now_);
+    }
   }
 
   /// The rows have one pack, whose size serves as its name. The gaps are the first row's.
@@ -67,17 +76,18 @@ class FetchesTest : public testing::Test {
       gaps_.gaps = found.gaps;
       describe(draft.rows.set(), found, nullptr);
     };
-    fetches_.pass_on(on_fetched,
+    fetches_.pass_on(now_, on_fetched,
                      [&](const Draft& /*all*/, RowSet rows, Findings&& found, const SharedLinks& awaited) {
                        gaps_.gaps = found.gaps;
                        describe(rows, found, awaited);
                      });
     if (with_held) {
-      fetches_.pass_on_held(on_fetched);
+      fetches_.pass_on_held(now_, on_fetched);
     }
     return lines;
   }
 
+  Instant now_{1h};
   Fetches fetches_;
 
  private:
@@ -98,11 +108,43 @@ TEST_F(FetchesTest, ARowGoesOnOnceAllOfItsOwnShardsHaveAnswered) {
 TEST_F(FetchesTest, HeldRowsGoOnOnceWithTheLastOfTheirFetch) {
   give(0, set_of({0, 1}), 10);
   EXPECT_THAT(passed(false), IsEmpty());
-  EXPECT_TRUE(fetches_.holds_rows());
+  EXPECT_EQ(fetches_.held_rows_due(), now_);
   give(1, set_of({1, 2}), 11);
   EXPECT_THAT(passed(false), ElementsAre("0: pack 10", "1: pack 10 pack 11", "2: pack 11"));
   EXPECT_THAT(passed(), IsEmpty());
-  EXPECT_FALSE(fetches_.holds_rows());
+  EXPECT_EQ(fetches_.held_rows_due(), never);
+}
+
+TEST_F(FetchesTest, AtAHighRateRowsWaitForTheirFetchButNotForALaggard) {
+  add_others(10'000);
+  give(0, set_of({0, 1}), 10);
+  EXPECT_THAT(passed(), IsEmpty());
+  EXPECT_EQ(fetches_.held_rows_due(), now_ + Fetches::longest_hold);
+  now_ += Fetches::longest_hold - 1ns;
+  give(1, set_of({1}), 11);
+  EXPECT_THAT(passed(), IsEmpty());
+  now_ += 1ns;
+  EXPECT_THAT(passed(), ElementsAre("0: pack 10", "1: pack 10 pack 11"));
+  EXPECT_EQ(fetches_.held_rows_due(), never);
+}
+
+TEST_F(FetchesTest, AtAHighRateAFetchGoesOnAsSoonAsItIsWhole) {
+  add_others(10'000);
+  give(0, set_of({0, 1}), 10);
+  EXPECT_THAT(passed(), IsEmpty());
+  give(1, set_of({1, 2}), 11);
+  EXPECT_THAT(passed(false), ElementsAre("0: pack 10", "1: pack 10 pack 11", "2: pack 11"));
+  EXPECT_EQ(fetches_.held_rows_due(), never);
+}
+
+TEST_F(FetchesTest, NeitherAPastBurstNorALongRunAtALowRateMakesRowsWait) {
+  add_others(20'000);
+  for (int turn = 0; turn < 4; ++turn) {
+    now_ += Fetches::longest_hold;
+    add_others(8'000);
+  }
+  give(0, set_of({0, 1}), 10);
+  EXPECT_THAT(passed(), ElementsAre("0: pack 10"));
 }
 
 TEST_F(FetchesTest, AnInterimRecordAwaitsJustWhatItsOwnShardsDoAndLeavesNothingInTheFinalOne) {

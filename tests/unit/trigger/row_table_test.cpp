@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "support/heap_growth.h"
@@ -11,6 +12,40 @@ namespace {
 
 uint64_t any_below(uint64_t end) {
   return *rc::gen::resize(100, rc::gen::inRange<uint64_t>(0, end));
+}
+
+RC_GTEST_PROP(Rows, WindowsAndRunsAreThoseOfTheRows, ()) {
+  TriggerBatchMaker maker;
+  for (uint64_t left = *rc::gen::element(1, 2, 63, 64); left > 0 && !maker.is_full(); --left) {
+    ModuleList modules(*rc::gen::element(0, 1, 5, 16, 17, 40));
+    std::iota(modules.begin(), modules.end(), ModuleId{static_cast<uint32_t>(any_below(9))});
+    maker.add({.id = TriggerId{maker.size() + 1}, .modules = modules, .waiter = {Peer{any_below(3)}}});
+  }
+  const Rows all = maker.finish({}, false);
+  const auto any_rows = [&] {
+    return *rc::gen::element(true, false) ? all.set() : all.where([](auto&) { return any_below(2) == 0; });
+  };
+  const Rows rows = all & any_rows();
+  const RowSet set = any_rows();
+
+  std::vector<std::pair<uint32_t, uint64_t>> expected;
+  for (const TriggerRow& row : rows& set) {
+    for (const ModuleId module : row.modules) {
+      expected.emplace_back(module.value, row.id.value);
+    }
+  }
+  decltype(expected) visited;
+  rows.for_each_window(
+      set, [](const TriggerRow& row) { return row.id.value; },
+      [&](ModuleId module, uint64_t id) { visited.emplace_back(module.value, id); });
+  RC_ASSERT(visited == expected);
+
+  RowSet seen;
+  for (const TriggerBatch::Run& run : all.batch().runs) {
+    RC_ASSERT(!seen.overlaps(run.rows));
+    seen |= all.where([&](const TriggerRow& row) { return row.waiter.session == run.session; }) & run.rows;
+  }
+  RC_ASSERT(seen == all.set());
 }
 
 RC_GTEST_PROP(RowTable, FindsWhatASetOfNumbersDoes, ()) {

@@ -88,20 +88,20 @@ void Needs::remove(const Rows& rows) {
   }
 }
 
-/// A loop over a row's modules costs a wrong guess at its end, so there is only one.
 void Needs::add_uncounted(const Rows& rows, int64_t sign) {
-  int64_t windows = 0;
-  for (const TriggerRow& row : rows) {
-    const int64_t length = sign * whole_frames(row.samples).size();
-    for (const ModuleId module : row.modules) {
-      all_.uncounted_[module.value] += length;
-      set_windows_[sets_.of_module[module.value]] += sign;
-    }
-    for (size_t place = 0; !shares_.empty() && place < row.modules.size(); ++place) {
-      shares_[row.share].uncounted_[row.modules[place].value] += length;
-    }
-    windows += sign * std::ssize(row.modules);
+  const auto length_of = [sign](const TriggerRow& row) { return sign * whole_frames(row.samples).size(); };
+  rows.for_each_window(length_of, [this, sign](ModuleId module, int64_t length) {
+    all_.uncounted_[module.value] += length;
+    set_windows_[sets_.of_module[module.value]] += sign;
+  });
+  if (!shares_.empty()) {
+    rows.for_each_window(
+        [&](const TriggerRow& row) { return std::pair(&shares_[row.share], length_of(row)); },
+        [](ModuleId module, std::pair<Account*, int64_t> row) {
+          row.first->uncounted_[module.value] += row.second;
+        });
   }
+  const int64_t windows = sign * static_cast<int64_t>(rows.windows());
   windows_ += windows;
   uncounted_windows_ += windows;
 }
@@ -284,12 +284,11 @@ int64_t Needs::most_total_size() const {
 std::vector<Needs::Extent> Needs::extents() const {
   std::vector<SampleRange> hulls(detector_.modules);
   for (const auto& [rows, outline] : uncounted_.all()) {
-    for (const TriggerRow& row : rows) {
-      const SampleRange frames = whole_frames(row.samples);
-      for (const ModuleId module : row.modules) {
-        hulls[module.value] = hull_of(hulls[module.value], frames);
-      }
-    }
+    rows.prefetch();
+    rows.for_each_window([](const TriggerRow& row) { return whole_frames(row.samples); },
+                         [&](ModuleId module, SampleRange frames) {
+                           hulls[module.value] = hull_of(hulls[module.value], frames);
+                         });
   }
   std::vector<Extent> extents(detector_.modules);
   for (ModuleId module; module.value < detector_.modules; ++module) {

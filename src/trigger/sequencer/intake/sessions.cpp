@@ -169,17 +169,12 @@ News& Sessions::news_for(Peer peer) {
   return news != nullptr ? *news : own_news_;
 }
 
-/// A session's rows mostly follow each other.
 void Sessions::share_out(const RowsAnswer& answer) {
   const Rows& rows = answer.rows;
   absl::InlinedVector<std::pair<News*, RowSet>, 4> shares;
-  for (auto place = rows.set().begin(); place != RowSet::end();) {
-    const Peer peer = rows[*place].waiter.session;
-    RowSet run;
-    for (; place != RowSet::end() && rows[*place].waiter.session == peer; ++place) {
-      run.add(*place);
-    }
-    if (Session* session = find(peer)) {
+  for (const auto& [peer, all] : rows.batch().runs) {
+    const RowSet run = all & rows.set();
+    if (Session* session = run.empty() ? nullptr : find(peer)) {
       session->unanswered -= answer.is_saved ? run.size() : 0;
       News* const news = &news_for(peer);
       const auto share = std::ranges::find(shares, news, &std::pair<News*, RowSet>::first);

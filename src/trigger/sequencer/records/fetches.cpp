@@ -6,6 +6,8 @@ namespace pluck {
 namespace {
 
 constexpr Limit most_idle_slots{"idle slots for fetches", 1U << 14};
+/// That is 250 kHz.
+constexpr Limit many_rows{"rows fetched in the time of a hold", 10'000};
 constexpr size_t usual_uses_per_row = 2;
 /// They may be laggards, which must not keep the room of a whole batch.
 constexpr uint32_t few_rows = 4;
@@ -20,7 +22,15 @@ void remove_rows(RowSet rows, Pieces& pieces, auto is_concerned) {
 
 }  // namespace
 
-void Fetches::add(Draft&& draft, const RowsByShard& parts) {
+void Fetches::add(Draft&& draft, const RowsByShard& parts, Instant now) {
+  if (now >= counted_since_ + longest_hold) {
+    counted_since_ = now;
+    counted_rows_ = 0;
+  }
+  counted_rows_ += draft.rows.size();
+  if (counted_rows_ > many_rows()) {
+    busy_until_ = counted_since_ + 2 * longest_hold;
+  }
   Fetch& fetch = fetches_[++last_];
   for (uint32_t shard = 0; shard < parts.size(); ++shard) {
     fetch.open[shard] = parts[shard] & draft.rows.set();
@@ -58,7 +68,7 @@ uint64_t Fetches::take(uint32_t shard, PieceBatch&& pieces) {
   return work;
 }
 
-void Fetches::pass_on(OnFetched on_fetched, OnInterim on_interim) {
+void Fetches::pass_on(Instant now, OnFetched on_fetched, OnInterim on_interim) {
   for (const FetchNumber number : with_news_) {
     Fetch& fetch = fetches_.at(number);
     fetch.has_news = false;
@@ -69,29 +79,36 @@ void Fetches::pass_on(OnFetched on_fetched, OnInterim on_interim) {
       on_fetched(std::move(fetch.draft), std::move(fetch.found));
       fetches_.erase(number);
     } else if (open != fetch.draft.rows.set() && !std::exchange(fetch.is_holding, true)) {
-      holding_.push_back(number);
+      holding_.push_back({number, now < busy_until_ ? now + longest_hold : now});
     }
   }
   with_news_.clear();
+  while (!holding_.empty() && !fetches_.contains(holding_.front().fetch)) {
+    holding_.pop_front();
+  }
   if (fetches_.empty() && fetches_.capacity() > most_idle_slots()) {
     fetches_.rehash(0);
   }
 }
 
-void Fetches::pass_on_held(OnFetched on_fetched) {
+void Fetches::pass_on_held(Instant now, OnFetched on_fetched) {
   PLUCK_CHECK(with_news_.empty());
-  for (const FetchNumber number : holding_) {
-    if (const auto found = fetches_.find(number); found != fetches_.end()) {
-      Fetch& fetch = found->second;
-      fetch.is_holding = false;
-      const RowSet done = fetch.draft.rows.set() - fetch.open.any();
-      on_fetched(fetch.draft.take(done), fetch.found.take(done));
-      if (fetch.draft.rows.size() <= few_rows) {
-        fetch.found.uses.shrink_to_fit();
-      }
+  for (; !holding_.empty(); holding_.pop_front()) {
+    const auto found = fetches_.find(holding_.front().fetch);
+    if (found == fetches_.end()) {
+      continue;
+    }
+    if (now < holding_.front().due) {
+      return;
+    }
+    Fetch& fetch = found->second;
+    fetch.is_holding = false;
+    const RowSet done = fetch.draft.rows.set() - fetch.open.any();
+    on_fetched(fetch.draft.take(done), fetch.found.take(done));
+    if (fetch.draft.rows.size() <= few_rows) {
+      fetch.found.uses.shrink_to_fit();
     }
   }
-  holding_.clear();
 }
 
 void Fetches::pass_on_interim(Fetch& fetch, OnInterim on_interim) {

@@ -162,11 +162,11 @@ void RecordStage::fetch(Draft&& draft) {
   const Instant since = sources_.shards.plan(
       {draft.rows, fetches_.next_number(), draft.links, context_.world.now()}, batch.parts);
   draft.packs_since = std::min(draft.packs_since, since);
-  fetches_.add(std::move(draft), batch.parts);
+  fetches_.add(std::move(draft), batch.parts, context_.world.now());
 }
 
 void RecordStage::pass_on_fetched() {
-  fetches_.pass_on(std::bind_front(&RecordStage::on_fetched, this),
+  fetches_.pass_on(context_.world.now(), std::bind_front(&RecordStage::on_fetched, this),
                    std::bind_front(&RecordStage::on_interim, this));
 }
 
@@ -493,16 +493,17 @@ Instant RecordStage::end_step() {
 }
 
 Instant RecordStage::complete_page() {
-  if (!fetches_.holds_rows()) {
+  if (fetches_.held_rows_due() == never) {
+    held_until_ = never;
     return never;
   }
   held_until_ = std::min(held_until_, log_.next_page_at());
   const Instant now = context_.world.now();
-  if (now < held_until_) {
-    return held_until_;
+  if (const Instant due = std::max(held_until_, fetches_.held_rows_due()); now < due) {
+    return due;
   }
   held_until_ = never;
-  fetches_.pass_on_held(std::bind_front(&RecordStage::on_fetched, this));
+  fetches_.pass_on_held(now, std::bind_front(&RecordStage::on_fetched, this));
   return now;
 }
 

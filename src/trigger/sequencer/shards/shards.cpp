@@ -56,15 +56,16 @@ void Shards::claim(UnsavedBatch& batch) {
   new_window_ = rows.back().window;
   std::array<uint64_t, most_shards> windows{};
   std::array<int64_t, most_shards> samples{};
-  for (const uint32_t place : rows.set()) {
-    const int64_t length = whole_frames(rows[place].samples).size();
-    for (const ModuleId module : rows[place].modules) {
-      const uint32_t shard = layout_.of(module);
-      batch.parts[shard].add(place);
-      ++windows[shard];
-      samples[shard] += length;
-    }
-  }
+  rows.for_each_window(
+      [&](const TriggerRow& row) {
+        return std::pair(RowSet::only(rows.place_of(row)), whole_frames(row.samples).size());
+      },
+      [&](ModuleId module, std::pair<RowSet, int64_t> row) {
+        const uint32_t shard = layout_.of(module);
+        batch.parts[shard] |= row.first;
+        ++windows[shard];
+        samples[shard] += row.second;
+      });
   batch.parts[0] |= rows.set() - batch.parts.any();
   batch.unsecured = batch.parts;
   for (uint32_t shard = 0; shard < lines_.size(); ++shard) {

@@ -17,11 +17,12 @@ void CoarseDemand::add(const Rows& rows) {
     if (frames.empty() || !lies_within(frames, recent_) || is_vetoed(row)) {
       return false;
     }
+    int64_t windows = 0;
     for (const ModuleId id : row.modules) {
       TriggerId& last = modules_[id.value].last_uncounted;
       last = std::max(last, name);
+      windows += own_.contains(id) ? 1 : 0;
     }
-    const int64_t windows = own_.count_in(row);
     note.sum.add({windows, windows * frames.size()});
     note.hull = hull_of(note.hull, frames);
     return true;

@@ -53,6 +53,7 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
   }
   for (Rows& rows : orders.claims) {
     budget.spend(Budget::per_trigger * rows.size() + rows.batch().modules.size());
+    rows.prefetch();
     claim(std::move(rows));
   }
   claims_.note_numbered(orders.numbered);
@@ -206,6 +207,7 @@ void Keeper::list_secured(std::vector<NamedRows>& secured, Budget& budget) {
     budget.spend(Budget::per_trigger);
     if (const auto found = entries_.find(next->batch); found != entries_.end()) {
       Rows rows = found->second.unsaved & next->set;
+      rows.prefetch();
       budget.spend(rows.size() + rows.windows());
       rows -= rows.where([this](const TriggerRow& row) { return gone_.has_any(row.samples, row.modules); });
       if (const RowSet acknowledged = unsecured_.sift(rows); !acknowledged.empty()) {

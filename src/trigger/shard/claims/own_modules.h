@@ -33,10 +33,11 @@ class OwnModules {
   /// Of the whole detector.
   size_t of_all() const { return is_own_.size(); }
 
+  bool contains(ModuleId module) const { return is_own_[module.value] != 0; }
   ModuleList of(const TriggerRow& row) const {
     ModuleList own;
     std::ranges::copy_if(row.modules, std::back_inserter(own),
-                         [this](ModuleId module) { return is_own_[module.value] != 0; });
+                         [this](ModuleId module) { return contains(module); });
     return own;
   }
   int64_t count_in(const TriggerRow& row) const {

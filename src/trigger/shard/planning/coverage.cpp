@@ -113,6 +113,10 @@ void Coverage::Slot::seek(std::span<const Entry> entries, uint32_t sample) {
   }
 }
 
+bool Coverage::is_near_last_search(SampleIndex sample) const {
+  return std::abs((sample.value >> slot_bits_) - last_row_.first) <= 1;
+}
+
 void Coverage::prefetch_slots(std::span<const ModuleId> modules, SampleIndex sample) const {
   const Row& row = rows_[row_of(sample.value >> slot_bits_)];
   for (const ModuleId module : row.slots.empty() ? modules.first(0) : modules) {

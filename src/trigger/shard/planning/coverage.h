@@ -43,6 +43,9 @@ class Coverage {
   void prefetch_slots(std::span<const ModuleId> modules, SampleIndex sample) const;
   void prefetch_lists(std::span<const ModuleId> modules, SampleIndex sample) const;
 
+  /// Then the cache has both.
+  bool is_near_last_search(SampleIndex sample) const;
+
   bool empty() const { return tasks_.empty(); }
   /// Forgets the tasks that were created before then.
   void forget_before(Instant created);

@@ -39,7 +39,7 @@ FetchSorter::FetchSorter(const Geometry& detector, const ShardBlock& block)
   }
 }
 
-std::vector<FetchBatch> FetchSorter::batches_of(std::span<const FetchOrder> orders) const {
+std::vector<FetchBatch> FetchSorter::batches_of(std::span<const FetchOrder> orders) {
   size_t rows_left = 0;
   for (const FetchOrder& order : orders) {
     rows_left += order.rows.size();
@@ -56,17 +56,20 @@ std::vector<FetchBatch> FetchSorter::batches_of(std::span<const FetchOrder> orde
   return batches;
 }
 
-void FetchSorter::add(const FetchOrder& order, uint32_t place, FetchBatch& batch) const {
+void FetchSorter::add(const FetchOrder& order, uint32_t place, FetchBatch& batch) {
   const TriggerRow& row = order.rows[place];
   uint16_t wanted = 0;
+  // Whose module it is cannot be guessed, so each is written, and the next overwrites another shard's.
+  own_.resize(std::max(own_.size(), row.modules.size()));
+  auto end = own_.begin();
   for (const ModuleId module : row.modules) {
     if (order.only == nullptr || order.only->overlaps(detector_.links_of(module))) {
       ++wanted;
-      if (is_own_[module.value] != 0) {
-        batch.modules.push_back(module);
-      }
+      *end = module;
+      end += is_own_[module.value];
     }
   }
+  batch.modules.insert(batch.modules.end(), own_.begin(), end);
   batch.end_row({.id = row.id,
                  .samples = row.samples,
                  .all_modules = wanted,

@@ -11,13 +11,14 @@ class FetchSorter {
  public:
   FetchSorter(const Geometry& detector, const ShardBlock& block);
 
-  std::vector<FetchBatch> batches_of(std::span<const FetchOrder> orders) const;
+  std::vector<FetchBatch> batches_of(std::span<const FetchOrder> orders);
 
  private:
-  void add(const FetchOrder& order, uint32_t place, FetchBatch& batch) const;
+  void add(const FetchOrder& order, uint32_t place, FetchBatch& batch);
 
   Geometry detector_;
   std::vector<uint8_t> is_own_;  ///< By module.
+  std::vector<ModuleId> own_;    ///< Of the row in hand.
 };
 
 }  // namespace pluck

@@ -37,10 +37,13 @@ size_t most_shared_jobs(const ReadoutGroups& groups) {
 
 /// For the rows that soon follow this one.
 void prefetch_after(RowRef row, const Coverage& coverage) {
-  if (const RowRef far{row.batch, row.row + uint32_t{prefetch_distance}}; far.row < row.batch->size()) {
+  const auto is_cold = [&](RowRef later) {
+    return later.row < row.batch->size() && !coverage.is_near_last_search(later.samples().begin);
+  };
+  if (const RowRef far{row.batch, row.row + uint32_t{prefetch_distance}}; is_cold(far)) {
     coverage.prefetch_slots(far.modules(), far.samples().begin);
   }
-  if (const RowRef near{row.batch, row.row + uint32_t{prefetch_distance / 2}}; near.row < row.batch->size()) {
+  if (const RowRef near{row.batch, row.row + uint32_t{prefetch_distance / 2}}; is_cold(near)) {
     coverage.prefetch_lists(near.modules(), near.samples().begin);
   }
 }
