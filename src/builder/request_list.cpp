@@ -38,10 +38,11 @@ std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_
       if (!is_wanted) {
         return;
       }
-      for (const LinkRun& run : link_runs_[wanted.module.value]) {
-        if (!run.links.overlaps(some)) {
-          continue;
-        }
+      const std::vector<LinkRun>& runs = link_runs_[wanted.module.value];
+      const auto end_of = [](const LinkRun& run) { return run.links.end; };
+      for (auto next = std::ranges::upper_bound(runs, some.begin, {}, end_of);
+           next != runs.end() && next->links.overlaps(some); ++next) {
+        const LinkRun& run = *next;
         split_links(run.links & some, draft.job().excluded, [&](LinkRange links, bool excluded) {
           if (excluded) {
             draft.expect_pieces(1);
