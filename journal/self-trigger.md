@@ -63,11 +63,11 @@ Finders run in the idle class, and on that machine got next to nothing: the live
 | Trial | Million hits a second | A self-trigger's cores | Live | From pulse to decision, ms: p50, p99 |
 |---|---|---|---|---|
 | Tracks, chosen by charge | 1.1 | 0.08 | 100% | 18, 31 |
-| The same, twice | 12.4; 11.2 | 0.43; 0.39 | 99%; 86% | 535, 695; 523, 1,139 |
-| Every hit clustered, twice | 12.2; 12.4 | 0.57; 0.51 | 100%; 62% | |
+| The same, three times | 12.4; 11.2; 11.9 | 0.43; 0.39; 0.43 | 99%; 86%; 100% | 535, 695; 523, 1,139; 1,200, 1,269 |
+| Every hit clustered, three times | 12.2; 12.4; 12.2 | 0.57; 0.51; 0.68 | 100%; 62%; 100% | |
 
-A self-trigger thus takes about 35 ns for a hit that it drops, and 45 for one that it clusters, so one core has room for twice the target.
-The 100 ms were **not shown** at that rate. Each finder took 0.6 cores on an overloaded machine, and most likely they lagged, as they did [by themselves](hits.md#what-was-measured). That was not traced.
+A self-trigger thus takes about 35 ns for a hit that it drops, and 40 to 55 for one that it clusters, so one core has room for nearly twice the target.
+The 100 ms were **not shown** at that rate. In the third run the finders' own lag was 0.7 to 1.3 s, which is nearly all of the delay. Each took 0.66 cores on an overloaded machine. It needs a quiet one.
 
 ## Tests
 
