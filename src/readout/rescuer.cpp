@@ -206,15 +206,13 @@ std::vector<std::vector<SampleRange>> Rescuer::take_fetch_claims(Instant now, De
 }
 
 void Rescuer::add_fetch_claims(Instant now, DetectorTime clock) {
-  for (size_t module = 0; const std::vector<SampleRange>& fetched : take_fetch_claims(now, clock)) {
+  for (size_t module = 0; std::vector<SampleRange> & fetched : take_fetch_claims(now, clock)) {
     Wanted& wanted = wanted_[module++];
     wanted.dropped = {};
-    wanted.same_before = all_frames.end;
-    for (const SampleRange frames : fetched) {
-      wanted.all.add(frames);
-      wanted.at_buffer.add(frames);
-      wanted.same_before = std::min(wanted.same_before, frames.begin);
-    }
+    const SampleSet frames = union_of(std::move(fetched));
+    wanted.all.add(frames);
+    wanted.at_buffer.add(frames);
+    wanted.same_before = frames.empty() ? all_frames.end : frames.ranges.front().begin;
   }
 }
 
@@ -336,7 +334,7 @@ void Rescuer::take_turn(LinkWork& work) {
       std::vector<SampleRange>& due = work.rest_due.empty() ? work.dump_due : work.rest_due;
       if (due.empty() || !rescue_next(work, due)) {
         due.clear();
-        return;
+        break;
       }
     } else if (!rescue_next(work, work.kept_due)) {
       if (must_plan_) {
@@ -347,6 +345,7 @@ void Rescuer::take_turn(LinkWork& work) {
       // The Keep comes first, so frames that only fetches claim make way.
       hold.release(SampleSet{{all_frames}} - kept - (work.dumped - wanted_[work.module].all),
                    std::min(turn_frames_, work.kept_due.back().size() / frame_samples));
+      settle(work);
       work.settled = work.settled & kept;
       work.at_buffer_from = {};
       work.overflowing = hold.is_full();
@@ -355,6 +354,13 @@ void Rescuer::take_turn(LinkWork& work) {
       }
     }
   }
+  settle(work);
+}
+
+/// Late claims lie between those that are settled already, so each by itself would move them all.
+void Rescuer::settle(LinkWork& work) {
+  work.settled.add(rescued_);
+  rescued_.ranges.clear();
 }
 
 /// False if there is no room for the frame.
@@ -368,7 +374,7 @@ bool Rescuer::rescue_next(LinkWork& work, std::vector<SampleRange>& due) {
   }
   frames_rescued_ += link.hold.frames() - held_before;
   if (is_final) {
-    work.settled.add(frame);
+    rescued_.add(frame);
   }
   due.back().begin = frame.end;
   if (due.back().empty()) {

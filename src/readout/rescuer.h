@@ -94,6 +94,7 @@ class Rescuer {
                      DetectorTime clock);
   void rescue_all_before(SampleIndex end);
   void take_turn(LinkWork& work);
+  void settle(LinkWork& work);
   bool rescue_next(LinkWork& work, std::vector<SampleRange>& due);
 
   const Config& config_;
@@ -106,6 +107,7 @@ class Rescuer {
   int64_t fetch_claims_seen_ = 0;
   std::optional<SampleIndex> first_left_out_;  ///< Of those.
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
+  SampleSet rescued_;        ///< In the turn in hand, and not yet in LinkWork::settled.
 
   LateClaims late_;
   Duration lead_{};

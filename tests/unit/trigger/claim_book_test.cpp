@@ -182,13 +182,35 @@ TEST_F(ClaimBookTest, NoWindowIsPutOffThatItsRingsMayLoseSoon) {
   EXPECT_EQ(in_force(), needed());
 }
 
-TEST_F(ClaimBookTest, AWindowThatIsPutOffForLongestOutlastsATakeoverOfTwoSeconds) {
+TEST_F(ClaimBookTest, AWindowIsPutOffOnlyWhileItWouldOutlastATakeoverOfTwoSeconds) {
   begin_heavy_load();
-  const int64_t spare = config_.detector.frames_in(PutOffClaims::longest_delay + 2s);
-  claim(845'000 + spare - 2, 1, 0);
-  EXPECT_EQ(exchange(5ms), 1);
-  claim(845'000 + spare + 1, 1, 0);
+  for (const Duration spare : {-400ms, 0ms, 90ms, 100ms, 180ms, 200ms, 370ms, 400ms, 740ms, 760ms}) {
+    for (int count = 0; count < 5000; ++count) {
+      claim(900'000, 1, 1);
+    }
+    claim(845'000 + config_.detector.frames_in(2s + spare), 1, 0);
+    const Instant since = now_;
+    for (exchange(0ms); in_force()[0] != needed()[0] && now_ < since + 1s;) {
+      exchange(5ms);
+    }
+    EXPECT_LE(now_ - since, std::max(spare, 0ns));
+    EXPECT_GE(now_ - since, spare < 100ms ? 0ns : spare / 2);
+    while (unsaved_.size() > 2048) {
+      release(unsaved_.size() - 1);
+    }
+    exchange();
+  }
+}
+
+TEST_F(ClaimBookTest, NoKeepSpeaksForAWindowThatIsPutOffForAShortTime) {
+  begin_heavy_load();
+  const TriggerId before = last_;
+  claim(845'000 + config_.detector.frames_in(2100ms), 1, 0);
+  claim(900'000, 1, 0);
   EXPECT_EQ(exchange(5ms), 0);
+  EXPECT_EQ(in_force_.through, before);
+  EXPECT_EQ(exchange(95ms), 1);
+  EXPECT_EQ(in_force_.through, before + 1);
 }
 
 TEST_F(ClaimBookTest, EachRowOfABatchIsClaimedInItsOwnWayAndLeavesByItself) {

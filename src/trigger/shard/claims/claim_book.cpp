@@ -16,9 +16,8 @@ constexpr Duration longest_rest = 1s;
 /// A rest is so many times shorter if a window is about to leave the rings.
 constexpr int haste = 2;
 constexpr Limit least_windows_to_put_off{"windows before late claims are put off", 2048, 1};
-/// A claim is put off only with this much of the buffer left, which is time for its delay and a slow
-/// takeover.
-constexpr Duration time_to_spare = PutOffClaims::longest_delay + 2s;
+/// A claim is put off only until this much of the buffer is left, which is time for a slow takeover.
+constexpr Duration time_to_spare = 2s;
 /// With fewer, exact claims cost little, and spare the nodes the copying of a cover if no leader follows.
 constexpr int64_t least_covered_windows = 2048;
 constexpr size_t most_unanswered = 8;

@@ -144,7 +144,7 @@ class ClaimBook {
   std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
   OwnModules modules_;
   CoarseDemand demand_{modules_};
-  PutOffClaims put_off_{modules_};
+  PutOffClaims put_off_{modules_, config_.detector.sample_period};
   Demand narrowed_demand_;
   int64_t narrowed_windows_ = 0;
   absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;

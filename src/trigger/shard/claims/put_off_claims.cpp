@@ -14,34 +14,61 @@ constexpr int64_t many_windows = 4096;
 }  // namespace
 
 RowSet PutOffClaims::add(const Rows& rows, Instant now) {
-  Note note{now};
+  std::array<std::pair<RowSet, WindowSum>, tiers> parts;
   const RowSet taken = rows.where([&](const TriggerRow& row) {
     const SampleRange frames = whole_frames(row.samples);
     if (!lies_within(frames, allowed_) || frames.empty() || frames.size() > Demand::most_short_samples) {
       return false;
     }
+    size_t tier = 0;
+    while (tier < tiers && (frames.begin - allowed_.begin) << tier < longest_delay_samples_) {
+      ++tier;
+    }
     const int64_t windows = own_.count_in(row);
-    note.sum.add({windows, windows * frames.size()});
-    return windows > 0;
+    if (tier == tiers || windows == 0) {
+      return false;
+    }
+    parts[tier].first.add(rows.place_of(row));
+    parts[tier].second.add({windows, windows * frames.size()});
+    return true;
   });
-  if (!taken.empty()) {
-    sum_.add(note.sum);
-    held_.add(rows & taken, note);
+  for (size_t tier = 0; tier < tiers; ++tier) {
+    if (const auto& [set, sum] = parts[tier]; !set.empty()) {
+      sum_.add(sum);
+      held_[tier].add(rows & set, {now, sum});
+    }
   }
   return taken;
 }
 
 RowSet PutOffClaims::remove(const Rows& rows) {
-  return held_.remove(rows, [this](const Note& note) { sum_.add(note.sum, -1); });
+  RowSet removed;
+  for (HeldRows<Note>& held : held_) {
+    removed |= held.remove(rows, [this](const Note& note) { sum_.add(note.sum, -1); });
+  }
+  return removed;
 }
 
 void PutOffClaims::review(Instant now, absl::FunctionRef<void(const Rows&)> claim) {
-  const Duration delay = sum_.windows < many_windows ? usual_delay : longest_delay;
-  while (!held_.empty() && held_.front().note.since + delay <= now) {
-    const auto [rows, note] = held_.take_front();
-    sum_.add(note.sum, -1);
-    claim(rows);
+  const Duration wanted = sum_.windows < many_windows ? usual_delay : longest_delay;
+  for (Duration affordable = longest_delay; HeldRows<Note> & held : held_) {
+    while (!held.empty() && held.front().note.since + std::min(wanted, affordable) <= now) {
+      const auto [rows, note] = held.take_front();
+      sum_.add(note.sum, -1);
+      claim(rows);
+    }
+    affordable /= 2;
   }
+}
+
+std::optional<TriggerId> PutOffClaims::first() const {
+  std::optional<TriggerId> first;
+  for (const HeldRows<Note>& held : held_) {
+    if (!held.empty() && (!first || held.front().rows.front().id < *first)) {
+      first = held.front().rows.front().id;
+    }
+  }
+  return first;
 }
 
 }  // namespace pluck
