@@ -126,7 +126,12 @@ bool RefusalChecker::may_be_busy(const Attempt& attempt) const {
     return readout_troubles_.overlaps(life_of(attempt)) || leader_troubles_.overlaps(life_of(attempt));
   }
   if (why == "client backlog") {
-    return work_.is_flood(attempt);
+    const Duration waited = loop_.elapsed() - attempt.sent_at;
+    const DetectorTime oldest = loop_.clock() - config_.buffer;
+    const TimeRange aged{oldest - waited - clock_error(attempt, &HostClock::lag),
+                         oldest + clock_error(attempt, &HostClock::lead) + 1ns};
+    return work_.is_flood(attempt) ||
+           (waited > config_.max_wait / 4 && aged.contains(attempt.decision.window().end));
   }
   return std::ranges::any_of(departing_, [&](ModuleId module) {
     return why == fmt::format("module {}: its readout host is going down", module);

@@ -56,9 +56,9 @@ class SizeLimit {
   }
 
   bool is_large(SampleRange samples, size_t modules) const {
-    return detector_.module_bytes(samples) * modules >
-           (modules > few_modules ? most_wide_bytes_ : most_bytes);
+    return detector_.module_bytes(samples) * modules > (is_wide(modules) ? most_wide_bytes_ : most_bytes);
   }
+  static bool is_wide(size_t modules) { return modules > few_modules; }
 
  private:
   static constexpr size_t few_modules = 32;

@@ -166,6 +166,7 @@ struct PlanningTerms {
   RangeSet<uint32_t> forget;
   bool is_room_short = false;
   bool is_intake_behind = false;
+  bool is_wide_flood = false;
   std::optional<bool> waives_shares;
   std::vector<int64_t> refused_samples;
   std::shared_ptr<const LeftPackIndex> left_packs;  ///< Or null.
@@ -181,6 +182,7 @@ struct PlanningInput {
   RangeSet<uint32_t> forget;
   bool is_room_short = false;     ///< As in DiskRoom.
   bool is_intake_behind = false;  ///< New decisions are waiting for the sequencer.
+  bool is_wide_flood = false;     ///< As in WideFlood.
   SharedLinks silent;             ///< As in ReadoutWatch.
   std::vector<Progress> progress;
   std::vector<FetchBatch> batches;

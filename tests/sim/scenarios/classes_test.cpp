@@ -147,6 +147,36 @@ TEST_P(Scenario, AFullBulkClassMakesOnlyTheHotModulesBusy) {
   EXPECT_LT(longest_wait(bystanders), 100ms);
 }
 
+TEST_P(Scenario, AFloodOfTriggersOnAllModulesNeitherDelaysSmallOnesNorMakesThemBusy) {
+  Config config = one_group_config();
+  config.detector.modules = 40;
+  config.selection.weights.resize(config.detector.modules, 1);
+  config.max_wait = 500ms;
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  Attempts wide;
+  Attempts small;
+  const auto play = [&](Duration length, int wide_ones) {
+    wide.clear();
+    small.clear();
+    for (; length > 0s; length -= 20ms) {
+      for (int count = 0; count < wide_ones; ++count) {
+        wide.push_back(&trial.submit(decision(AllModules{}, -50ms, 1ms)));
+      }
+      small.push_back(&trial.submit(decision(module(3), -50ms, 1ms)));
+      trial.run_for(20ms);
+    }
+  };
+  play(1s, 1);
+  EXPECT_EQ(tap.samples_in(JobClass::bulk), 0);
+  play(500ms, 10);
+  tap.held_up = JobClass::bulk;
+  play(1500ms, 10);
+  trial.run_for(200ms);
+  EXPECT_TRUE(std::ranges::all_of(std::span(wide).subspan(400), is_busy));
+  EXPECT_LT(longest_wait(small), 100ms);
+}
+
 TEST_P(Scenario, AModestClientGoesPastTheNormalBacklogOfAnother) {
   Config config = one_group_config();
   config.max_wait = 1s;

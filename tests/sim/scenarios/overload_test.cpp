@@ -47,12 +47,13 @@ class Flood {
 
   Decision next(Decision decision) {
     decision.key = std::to_string(++keys_);
-    decision.t = trial_.loop.clock();
+    decision.t = trial_.loop.clock() - delay;
     return decision;
   }
 
   Attempts flood;  ///< Of the latest play().
   Attempts modest;
+  Duration delay{};  ///< Of all decisions.
 
  private:
   Trial& trial_;
@@ -124,6 +125,19 @@ class Overload : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Overload, testing::Values(1, 2), testing::PrintToStringParamName());
 
 const Decision on_all_modules{.before = 1ms, .selector = AllModules{}};
+
+TEST_P(Overload, ADecisionThatLeavesTheBufferInTheLeadersQueueIsBusyAndNotTooLate) {
+  Trial& trial = begin(many_modules());
+  const SlowLeader slow(trial);
+  Flood flood(trial, on_all_modules);
+  flood.delay = trial.config.buffer - trial.config.max_wait / 2;
+  trial.run_for(flood.delay);
+  flood.play(1500ms, 400);
+  trial.run_for(3s);
+  EXPECT_GT(longest_wait(flood.flood), trial.config.buffer - flood.delay);
+  EXPECT_GT(share_of(flood.flood, RefusalReason::busy), 0.5);
+  EXPECT_EQ(share_of(flood.flood, RefusalReason::too_late), 0);
+}
 
 TEST_P(Overload, TenTimesWhatTheLeaderCanTakeCostsNeitherItsRateNorAModestClient) {
   Trial& trial = begin(many_modules());

@@ -85,8 +85,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     }
     return *cause == DeadCause::storage ? no_room("storage is full") : busy("backlog is full");
   }
-  if (size_limit_.is_large(samples, modules.size()) && !has_own_room(share) &&
-      !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
+  if (lacks_bulk_room(candidate) && !has_own_room(share)) {
     return busy("backlog of large triggers is full");
   }
   if (!scattered_.has_room(candidate.window, modules, candidate.is_modest || has_own_room(share), now)) {
@@ -125,6 +124,20 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     }
   }
   return std::nullopt;
+}
+
+bool Admission::lacks_bulk_room(const Candidate& candidate) const {
+  const std::span<const ModuleId> modules = candidate.modules;
+  if (size_limit_.is_large(candidate.samples, modules.size())) {
+    return !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; });
+  }
+  return SizeLimit::is_wide(modules.size()) && refuses_flood() && !candidate.is_modest &&
+         candidate.share == 0;
+}
+
+bool Admission::refuses_flood() const {
+  return flood_.is_on() &&
+         std::ranges::any_of(groups_, [](const Group& group) { return group.bulk.is_full; });
 }
 
 /// Whether they might make the triggers crowded, or take the last place.
@@ -290,6 +303,7 @@ void Admission::add(const Rows& rows) {
   note_huge(rows);
   disks_.add(rows);
   scattered_.add(rows);
+  flood_.add(rows);
 }
 
 /// A trigger is huge only by the samples that it does not share with others of its kind.
@@ -352,6 +366,8 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
+  flood_.review(context_.world.now(), refuses_flood());
+  shards_.note_wide_flood(flood_.is_on());
   review_scattered();
   review_stall();
   review_waiver();
@@ -419,7 +435,7 @@ std::vector<Inhibit> Admission::inhibits() const {
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
     if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
-    } else if (disks_.refuses_large(share) || scattered_.is_refusing() ||
+    } else if (disks_.refuses_large(share) || scattered_.is_refusing() || (share == 0 && refuses_flood()) ||
                (refuses_early && !has_own_room(share)) || (!any_takes_large && !has_own_room(share))) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }

@@ -14,6 +14,7 @@
 #include "trigger/sequencer/admission/disk_room.h"
 #include "trigger/sequencer/admission/needs.h"
 #include "trigger/sequencer/admission/scattered_backlog.h"
+#include "trigger/sequencer/admission/wide_flood.h"
 #include "trigger/sequencer/intake/sessions.h"
 #include "trigger/sequencer/shards/shards.h"
 
@@ -27,7 +28,7 @@ namespace pluck {
 /// overload is over, so that lasting overload gives short waits and a quick recovery. A group's normal
 /// backlog turns away only the triggers on its modules. Its bulk backlog turns away only large triggers on
 /// them, and small ones on those that are over their share. The lag of its shard counts as a backlog of each
-/// class.
+/// class. Triggers on many modules count as large while they flood (see WideFlood).
 ///
 /// A huge trigger fills the bulk class by itself. While one is unsaved and the normal class keeps up, no
 /// module counts as over its share, since its small triggers would queue behind the huge one, or be refused
@@ -149,6 +150,8 @@ class Admission {
   const Group& group_of(ModuleId module) const { return groups_[shards_.groups().of(module)]; }
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
+  bool lacks_bulk_room(const Candidate& candidate) const;
+  bool refuses_flood() const;
   void review_stall();
   void review_groups();
   void review_scattered();
@@ -166,6 +169,7 @@ class Admission {
   const Departures& departures_;
   const ModuleWatch& modules_;
   SizeLimit size_limit_;
+  WideFlood flood_{size_limit_};
   BacklogGauge gauge_;
   DiskRoom disks_;
   ClaimLag lag_;

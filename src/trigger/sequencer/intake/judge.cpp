@@ -207,6 +207,14 @@ uint32_t Judge::judge_part(const Batch& batch, const Inbox::Offer& offer, std::o
   for (uint32_t row = first; row < std::min<uint32_t>(end, first + prefetch_distance); ++row) {
     prefetch_key(row);
   }
+  // `too_late` would blame the sender for the leader's backlog.
+  const auto has_aged_in_queue = [&](uint32_t row) {
+    const DetectorTime oldest = now_ - config_.buffer;
+    return offer.backlog.delay > config_.max_wait / 4 && batch.traits[row].validity == Validity::valid &&
+           !batch.traits[row].is_dump &&
+           TimeRange{oldest - offer.backlog.delay, oldest + 1ns}.contains(batch.windows[row].end) &&
+           !refusal_by_phase() && !log_.state().salvaged_at;
+  };
   uint32_t row = first;
   for (; row < end && (row == first || budget_.left() > last_unit); ++row) {
     prefetch_key(row + prefetch_distance);
@@ -222,6 +230,9 @@ uint32_t Judge::judge_part(const Batch& batch, const Inbox::Offer& offer, std::o
     if (is_plain && (!is_chosen ? refuse_if_new(batch, row, peer, not_chosen())
                      : is_late_ ? refuse_as_late(batch, row, peer)
                                 : take(batch, row, peer))) {
+      continue;
+    }
+    if (!is_plain && is_chosen && has_aged_in_queue(row) && refuse_as_late(batch, row, peer)) {
       continue;
     }
     Candidate candidate = row_of(batch, row);

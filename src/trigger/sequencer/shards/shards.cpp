@@ -290,6 +290,7 @@ void Shards::send(Line& line, Instant now) {
   orders.facts = facts_;
   orders.numbered = numbered_;
   orders.terms.is_room_short = is_room_short_;
+  orders.terms.is_wide_flood = is_wide_flood_;
   orders.terms.is_intake_behind = intake_clear_at_ < now - audit_interval;
   orders.terms.left_packs = parts_.left_packs.index();
   orders.work = line.work;

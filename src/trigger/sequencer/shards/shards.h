@@ -63,6 +63,7 @@ class Shards {
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
   void waive_shares(bool is_waived);
+  void note_wide_flood(bool is_on) { is_wide_flood_ = is_on; }
   void note_room(bool is_short) { is_room_short_ = is_short; }
   /// No decision waits for the sequencer now. While some do for long, the shards hold their backlogs back.
   void note_intake_clear(Instant now) { intake_clear_at_ = now; }
@@ -136,6 +137,7 @@ class Shards {
   std::optional<TimeRange> new_window_;  ///< The last one claimed since the facts were renewed.
   Duration window_lead_{};               ///< Of its middle, over the time of its claim.
   bool is_room_short_ = false;
+  bool is_wide_flood_ = false;
   Instant intake_clear_at_ = never;
   std::shared_ptr<const ShardFacts> facts_;
   Instant doubt_in_facts_;

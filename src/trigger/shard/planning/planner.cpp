@@ -77,6 +77,7 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   budget_ = input.budget;
   output.clear();
   is_room_short_ = input.is_room_short;
+  is_wide_flood_ = input.is_wide_flood;
   if (!input.forget.empty()) {
     lanes_.forget(input.forget);
     open_windows_.forget([&](ModuleId module) { return input.forget.contains(groups_.of(module)); });
@@ -162,9 +163,10 @@ JobClass Planner::choose_class(const FetchBatch::Row& row, const FetchTerms& ter
     return JobClass::bulk;
   }
   lanes_.set_stripe_bytes(std::nullopt);
+  const bool floods = is_wide_flood_ && SizeLimit::is_wide(row.all_modules);
   // Triggers that were held back would cut the normal jobs short.
   const JobClass usual =
-      terms.held > deadline_slack || terms.only != nullptr ? JobClass::bulk : JobClass::normal;
+      floods || terms.held > deadline_slack || terms.only != nullptr ? JobClass::bulk : JobClass::normal;
   return row.has_share ? JobClass::reserved : usual;
 }
 

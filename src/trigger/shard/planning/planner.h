@@ -87,6 +87,7 @@ class Planner {
   uint64_t round_ = 0;
   Instant now_;
   bool is_room_short_ = false;
+  bool is_wide_flood_ = false;
 };
 
 }  // namespace pluck

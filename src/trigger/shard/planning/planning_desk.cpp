@@ -39,6 +39,7 @@ void PlanningDesk::set_terms(PlanningTerms terms, const LogState& log) {
   log_ = &log;
   left_packs_ = std::move(terms.left_packs);
   is_room_short_ = terms.is_room_short;
+  is_wide_flood_ = terms.is_wide_flood;
   is_intake_behind_ = terms.is_intake_behind;
   input_.forget.add(terms.forget);
   if (terms.waives_shares) {
@@ -131,6 +132,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   }
   input_.silent = silent_;
   input_.is_room_short = is_room_short_;
+  input_.is_wide_flood = is_wide_flood_;
   input_.is_intake_behind = is_intake_behind_;
   input_.budget = Budget(work_per_round);
   std::swap(input_, work_->input);

@@ -77,6 +77,7 @@ class PlanningDesk {
   bool is_under_way_ = false;
   bool is_behind_ = false;
   bool is_room_short_ = false;
+  bool is_wide_flood_ = false;
   bool is_intake_behind_ = false;
   Instant last_round_;
   Instant due_ = never;
