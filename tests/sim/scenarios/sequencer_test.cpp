@@ -210,6 +210,16 @@ TEST_P(Sequencer, ARetryOlderThanTheKeysCostsLittleHoweverFullItsPageIs) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(largest_read, 16U << 10) << "bug 660: it reads whole pages", "bug 660");
 }
 
+TEST_P(Sequencer, ARetryWithinTheBufferReadsNothingFromTheLog) {
+  Trial& trial = begin();
+  const Decision old = trial.submit(decision(module(0), 0s, 1ms)).decision;
+  trial.run_for(trial.config.buffer);
+  size_t reads = 0;
+  const Listener<GetBlob> listener(trial, [&](NodeId /*to*/, const GetBlob& /*get*/) { ++reads; });
+  ASSERT_EQ(answered(trial.submit(old)).complete, true);
+  EXPECT_EQ(reads, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Sequencer, testing::Range<uint64_t>(1, 3), testing::PrintToStringParamName());
 
 }  // namespace
