@@ -108,7 +108,7 @@ def new_cluster(options: argparse.Namespace) -> Iterator[OwnCluster]:
 def play(cluster: OwnCluster, options: argparse.Namespace, name: str, *more: object) -> Any:
     case = CASES[name]
     load = ["--rate", case.rate_hz * options.scale, "--window-us", case.window_us, "--clients", case.clients]
-    verify = [] if options.verify else ["--no-verify"]
+    verify = [] if options.verify else ["--no-verify", "--no-read"]
     program = OwnCluster(options.client or options.pluck, cluster.config.parent)
     bench = program.command("bench", "--json", "--warm", *verify, *load, *case.options.split(), *more)
     done = subprocess.run(on_cores(shared_cores()[2], bench), capture_output=True, text=True, check=False)

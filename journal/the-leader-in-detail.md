@@ -49,7 +49,7 @@ host, and to any builder if none of those answers. A record names a job's packs 
 | bulk | Large triggers, small triggers' work on modules that are over their share, and retries | 3 (about 11 on striped `full`), or 12 while normal jobs queue |
 
 A trigger is large if it has over 16 MiB. One on more than 32 modules is large if it would fill a quarter of a job in every group,
-which is 512 KiB on one machine and 30 MiB on `full`.
+which is 512 KiB on one machine and 30 MiB on `full`. Smaller ones on that many modules are bulk while they [flood](hard-traffic.md#triggers-on-all-modules).
 
 A module's fair share is a quarter of its samples, or four times what its shard's median module asks for if that is more. A module that
 gets 20 ms of samples ahead of its share is over it, until it has asked for less again, if only for 10 ms. Refused triggers count too.
