@@ -1,6 +1,6 @@
 # Refusals outlast a takeover
 
-Status: open
+Status: open for retries that are older than the keys' retention
 
 **Found by** a model that wrote none of the code, checking the promises.
 
@@ -24,5 +24,7 @@ And once a client's queue is longer than the buffer, what it sends beyond its cr
 processor time stays behind without any retries. So the search may be only one of the things that tip it over.
 
 Its gain is thus not shown, and needs a quiet machine. By arithmetic, each trigger node would keep about 8 MB more at 20 kHz, and up to about 100 MB of entries at 200 kHz.
+
+**Kept since.** The index now has whole entries for all of the retention, up to eight million. [Hard traffic](../hard-traffic.md) has the figures. A retry within that time reads nothing from the log, which `Sequencer.ARetryWithinTheBufferReadsNothingFromTheLog` checks. An older one still costs two whole pages. Workers decode them, but the sequencer receives them.
 
 **Test.** `Sequencer.ARetryOlderThanTheKeysCostsLittleHoweverFullItsPageIs` is expected to fail.
