@@ -17,7 +17,7 @@ Only a program outside the project could play them, and nobody knew which were s
 | Longer windows | At 500 ms each module's shared window had its own list of the same 500 packs | A group's windows share one list |
 | Retries after 3 to 8 s | Each was sought in the log, so a trickle had all of it read twice | The index keeps them |
 | 400 hits | No cliff was found at its own rate. Decoding the hits is 12% of the leader's time, on the porters, and each record takes 9 kB of disk. | Nothing |
-| 5% on all modules | The shards take 7.3 µs, and the data hosts copy twice the fragments of plain traffic at 250 kHz. By their bytes these triggers are small, so they shared the small ones' class. | A flood of them is bulk |
+| 5% on all modules | The shards take 7.3 µs, and by arithmetic the data hosts copy twice the fragments of plain traffic at 250 kHz. By their bytes these triggers are small, so they shared the small ones' class. | A flood of them is bulk |
 | Late by 0 to 8 s | A quarter of a readout node's time went to inserting ranges into sets | Sets join in one pass, and claims are put off as long as each can afford |
 | Bursts of 50 ms, one timestamp, replays within 1 s, one dominant sender, 2% laggards | All held at 15% of their rates on 30 hosts | Nothing |
 
@@ -74,7 +74,9 @@ Only the simulator shows the gain: with the bulk class held up, small triggers w
 
 A late decision that waited 2 s in the leader's queue had left the buffer by then, and was refused as `too_late`. That sends the operator to the sender. It is now `busy`.
 
-The machine was too busy to show more. The leader got a fifth of a core, so the own rates were already overloads. With 400 hits at 250 kHz the generator itself was seconds late.
+On five hosts at 8% of the rates, all twelve cases held, and eleven passed at the peak. `late` was not normal 2 s after it, with a generator that was late. Only two of the peaks were high enough for refusals.
+
+On 30 hosts at half of the rates, the leader's first thread got a fifth of a core, and none of five cases recovered, plain traffic among them. With 400 hits the generator itself was late, and waits reached 10 s. **That may be a cliff,** and needs a quiet machine.
 
 ## Wrong guesses
 
