@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Upgrades a cluster of the last release under load, changes settings, and rolls it back.
 
+Without a release it takes a cluster with spares: it adds a host, drains it, and installs half of the modules.
 The links send UDP, and beside `pluck bench` a client keeps asking for samples that are 80% of the buffer old.
 It needs CAP_NET_ADMIN, or the package's net.core.rmem_max. It exits with 1 unless every trigger is saved
 whole within a second.
@@ -14,7 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -29,6 +30,7 @@ links_per_module = 10
 channels = 1
 sample_period_ns = 10240
 buffer_s = {buffer_s}
+{installed}
 [links]
 source = "udp"
 [cluster]
@@ -39,6 +41,7 @@ same_disk = true
 # The monitor, the trigger nodes and the builders read these. The storage nodes lose their quota too.
 SETTINGS = "credit_bytes = 1000000\n[admission]\nmax_wait_s = 3\nshares = { beam = 0.1 }\n"
 QUOTA = "storage_quota_bytes = 100_000_000_000\n"
+STORE = '\n[[host]]\nname = "store"\naddress = "127.0.1.4"\nbuilders = 1\nstorage = 1\n'
 LOOK_BACK_HZ = 50
 AGE_NS = round(0.8 * BUFFER_S * 1e9)
 CALM_S = 2
@@ -53,10 +56,58 @@ class Operator:
         self.cluster = OwnCluster(options.pluck, folder)
         self.installed = OwnCluster(folder / "pluck", folder)
 
-    def write(self, keys: str) -> None:
-        data = own_cluster.loopback_data(self.options.hosts)
-        text = CONFIG.format(buffer_s=BUFFER_S, **vars(self.options)) + keys
-        self.cluster.config.write_text(text + own_cluster.striped_hosts(own_cluster.LOOPBACK_CONTROL, data))
+    def write(self, keys: str, installed: str = "", more_hosts: str = "") -> None:
+        data = own_cluster.loopback_data(
+            self.options.hosts * (1 if self.options.earlier else self.options.stages)
+        )
+        text = CONFIG.format(buffer_s=BUFFER_S, installed=installed, **vars(self.options)) + keys
+        hosts = own_cluster.striped_hosts(own_cluster.LOOPBACK_CONTROL, data)
+        self.cluster.config.write_text(text + hosts + more_hosts)
+
+    def write_stage(self, hosts_of: int, modules_of: int, has_store: bool = False) -> None:
+        """With ten hosts for each stage, module m is on those of stage m modulo the number of stages."""
+        options = self.options
+        spare = [f"daq{n + 1}" for n in range(hosts_of * options.hosts, options.stages * options.hosts)]
+        modules = ",".join(str(m) for m in range(options.modules) if m % options.stages < modules_of)
+        keys = f"spare = {json.dumps(spare + ([] if has_store else ['store']))}\n"
+        self.write(keys, f'installed = "{modules}"', STORE)
+
+    def storage_of(self, hosts: Sequence[str]) -> list[str]:
+        nodes = self.cluster.objects("nodes")
+        return [node["name"] for node in nodes if node["role"] == "storage" and node["host"] in hosts]
+
+    def bring_in(self, hosts: Sequence[str]) -> int:
+        run_quietly(self.cluster.command("apply"))
+        own_cluster.run_together([self.installed.command("up", "--detach", "--host", host) for host in hosts])
+        for name in self.storage_of(hosts):
+            run_quietly(self.cluster.command("reinstate", name))
+        self.cluster.await_health()
+        return sum(node["host"] in hosts for node in self.cluster.objects("nodes"))
+
+    def add_store(self) -> int:
+        self.write_stage(1, 1, has_store=True)
+        return self.bring_in(["store"])
+
+    def drain_store(self) -> int:
+        run_quietly(self.cluster.command("retire", "--yes", *self.storage_of(["store"])))
+        self.write_stage(1, 1)
+        while (
+            "passing its data on"
+            in subprocess.run(
+                self.cluster.command("apply", "--dry-run"), capture_output=True, text=True
+            ).stderr
+        ):
+            time.sleep(0.5)
+        run_quietly(self.cluster.command("apply"))
+        run_quietly(self.cluster.command("down", "--keep-run", "--host", "store"))
+        return 2
+
+    def install_modules(self) -> int:
+        self.write_stage(2, 2)
+        added = self.bring_in([f"daq{self.options.hosts + n + 1}" for n in range(self.options.hosts)])
+        time.sleep(BUFFER_S + 1)  # For the new rings to fill.
+        run_quietly(self.cluster.command("run", "roll"))
+        return added
 
     def install(self, program: Path) -> None:
         partial = self.installed.pluck.with_suffix(".new")
@@ -84,7 +135,7 @@ class Operator:
             sys.exit(done.stderr)
         return len(done.stdout.splitlines())
 
-    def link_processes(self) -> list[int]:
+    def link_processes(self) -> list[int | None]:
         return [node["pid"] for node in self.cluster.objects("nodes") if node["role"] == "link"]
 
 
@@ -106,6 +157,22 @@ def look_back(cluster: OwnCluster, is_over: Callable[[], bool]) -> list[dict[str
         return [event for event in map(json.loads, events) if event["event"] not in ("start", "accepted")]
 
 
+def sum_up_pulses(events: Iterable[dict[str, Any]], hz: int) -> dict[str, Any]:
+    """As `pluck bench` does."""
+    figures: dict[str, Any] = {"saved": 0, "refused": 0, "incomplete": 0}
+    origin = longest = 0
+    for event in events:
+        if event["event"] == "start":
+            origin = event["origin"]
+        elif event["event"] == "saved":
+            figures["saved"] += 1
+            figures["incomplete"] += not event["complete"]
+            longest = max(longest, event["at"] - origin - (event["line"] - 1) * 10**9 // hz)
+        elif event["event"] != "accepted":
+            figures["refused"] += 1
+    return figures | {"waits": {"pulses": {"max_ms": longest / 1e6}}}
+
+
 def measure(cluster: OwnCluster, name: str, change: Callable[[], int], options: argparse.Namespace) -> bool:
     def timed_change() -> tuple[int, float]:
         time.sleep(CALM_S)
@@ -118,9 +185,13 @@ def measure(cluster: OwnCluster, name: str, change: Callable[[], int], options: 
     bench = cluster.command(
         "bench", "--json", "--no-verify", "--rate", options.rate, "--seconds", options.seconds
     )
+    # `pluck bench` keeps to one run.
+    if rolls := name == "Install modules":
+        run_quietly(cluster.command("run", "start"))
+        bench = cluster.command("pulse", "--hz", options.rate, "--random", 4, "--seconds", options.seconds)
     # It complains of the other client's records.
-    with subprocess.Popen(
-        bench, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+    with tempfile.TemporaryFile("w+") as printed, subprocess.Popen(
+        bench, stdout=printed, stderr=subprocess.DEVNULL
     ) as load, ThreadPoolExecutor() as pool:
         while cluster.objects("status")[0]["phase"] != "running" and load.poll() is None:
             time.sleep(0.05)
@@ -130,7 +201,11 @@ def measure(cluster: OwnCluster, name: str, change: Callable[[], int], options: 
         restarted, took = changing.result()
         if time.monotonic() > loaded_until:
             sys.exit(f"{name} took {took:.0f} s, and outlasted the load; give more --seconds")
-        figures = json.loads(load.communicate()[0])
+        load.wait()
+        printed.seek(0)
+        figures = sum_up_pulses(map(json.loads, printed), options.rate) if rolls else json.load(printed)
+    if rolls:
+        run_quietly(cluster.command("run", "stop"))
     saved = [event for event in old if event["event"] == "saved"]
     refused = figures["refused"] + len(old) - len(saved)
     incomplete = figures["incomplete"] + sum(not event["complete"] for event in saved)
@@ -150,12 +225,18 @@ def run_trial(operator: Operator, options: argparse.Namespace) -> bool:
     if options.format:
         changes["Upgrade again"] = changes["Upgrade"]
         changes["Format 6"] = lambda: operator.apply("format = 6\n" + SETTINGS)
-    links = operator.link_processes()
+    if not options.earlier:
+        changes = {
+            "Add a host": operator.add_store,
+            "Drain it": operator.drain_store,
+            "Install modules": operator.install_modules,
+        }
+    links = set(operator.link_processes()) - {None}
     time.sleep(BUFFER_S + 1)
     counts = ("Saved", "Old ones saved", "Refused", "Incomplete")
     print_heading("Change", "Nodes", "Took, s", *counts, "Longest wait, ms", "Of the old ones")
     held = [measure(operator.cluster, name, change, options) for name, change in changes.items()]
-    if operator.link_processes() != links:
+    if not links <= set(operator.link_processes()):
         sys.exit("a link process has ended")
     for run in operator.cluster.objects("runs"):
         run_quietly(operator.cluster.command("verify", "--run", run["run"]))
@@ -166,10 +247,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("pluck", type=Path, help="the program")
-    add("earlier", type=Path, help="that of the last release, which scripts/build-release makes")
+    add("earlier", type=Path, nargs="?", help="that of the last release, which scripts/build-release makes")
     add("--rate", type=int, default=20_000, help="(%(default)s)")
     add("--modules", type=int, default=150, help="(%(default)s)")
     add("--hosts", type=int, default=10, help="data hosts, on loopback addresses (%(default)s)")
+    add(
+        "--stages",
+        type=int,
+        default=2,
+        help="without a release, the plan has so many times as many (%(default)s)",
+    )
     add("--seconds", type=int, default=30, help="of load for each change (%(default)s)")
     add("--format", action="store_true", help="afterwards upgrade again, and raise the format")
     add("--dir", default="/var/tmp", help="a folder on the disk to use (%(default)s)")
@@ -178,10 +265,16 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         operator = Operator(options, Path(folder))
-        operator.write(QUOTA)
-        operator.install(options.earlier)
+        if options.earlier:
+            operator.write(QUOTA)
+        else:
+            operator.write_stage(1, 1)
+        operator.install(options.earlier or options.pluck)
         run_quietly(operator.installed.command("credentials"))
-        operator.installed.on_each_host("up", "--detach")
+        first = operator.cluster.hosts()[: len(own_cluster.LOOPBACK_CONTROL) + options.hosts]
+        own_cluster.run_together(
+            [operator.installed.command("up", "--detach", "--host", host) for host in first]
+        )
         sender = subprocess.Popen(operator.installed.command("send-links"), stdout=subprocess.DEVNULL)
         try:
             held = run_trial(operator, options)

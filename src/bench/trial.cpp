@@ -5,6 +5,7 @@
 
 #include "bench/player.h"
 #include "bench/window_union.h"
+#include "client/single_copies.h"
 #include "core/groups.h"
 
 namespace pluck {
@@ -37,6 +38,9 @@ std::optional<uint64_t> stored_bytes(const Config& config, const ClusterStatus& 
   double bytes = 0;
   for (const Node& node : config.nodes_of(Role::storage)) {
     const std::optional<Report>& report = status.reports.at(node.id.value);
+    if (!report && is_drained(status, node)) {
+      continue;
+    }
     const std::optional<double> stored = report ? find_metric(*report, "stored_bytes") : std::nullopt;
     if (!stored) {
       return std::nullopt;
@@ -130,6 +134,8 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
                   .traffic = fit_to(config, options.traffic),
                   .clients = options.clients != 0 ? options.clients : clients_for(options.traffic),
                   .run = run};
+  PLUCK_TRY(
+      client.head().map([&](const Head& head) { figures.traffic.uninstalled = head.state.uninstalled; }));
   if (figures.traffic.history() >= config.buffer) {
     return bad_input("--max-late must be less than the cluster's buffer of {:g} s{}", seconds(config.buffer),
                      figures.traffic.tick > 0s ? ", with --tick added" : "");

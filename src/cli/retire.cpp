@@ -1,4 +1,5 @@
 // pluck retire and pluck reinstate
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -89,6 +90,19 @@ Result<> retire_all(const Config& config, const std::vector<std::string>& names,
   return {};
 }
 
+Result<> retire_all_spares(const Config& config, bool confirmed) {
+  if (!confirmed) {
+    return bad_input(
+        "nothing was changed. Spare storage nodes that run are drained, and one that is out is given up with "
+        "any data that only it has; give --yes to accept that");
+  }
+  PLUCK_TRY(check_admitted(config));
+  return retire_spares(config).map([](const std::vector<std::string>& names) {
+    fmt::print("{}\n", names.empty() ? "No spare storage node is in service."
+                                     : fmt::format("Retired: {}.", fmt::join(names, ", ")));
+  });
+}
+
 Result<> reinstate(const Config& config, const Node& node) {
   PLUCK_TRY(reinstate_node(config, node));
   enter_if_etcd(
@@ -102,9 +116,16 @@ void describe(CommandLine& line) {
   auto name = std::make_shared<std::string>();
   auto confirmed = std::make_shared<bool>();
   auto names = std::make_shared<std::vector<std::string>>();
-  CLI::App& retiring = line.add("retire", "Declare storage or etcd nodes gone for good",
-                                [=](const Config& config) { return retire_all(config, *names, *confirmed); });
-  retiring.add_option("name", *names, "Such as storage-2")->required();
+  auto spares = std::make_shared<bool>();
+  CLI::App& retiring = line.add(
+      "retire", "Declare storage or etcd nodes gone for good", [=](const Config& config) -> Result<> {
+        if (*spares == !names->empty()) {
+          return bad_input("name a node, such as storage-2, or else give --spare");
+        }
+        return *spares ? retire_all_spares(config, *confirmed) : retire_all(config, *names, *confirmed);
+      });
+  retiring.add_option("name", *names, "Such as storage-2");
+  retiring.add_flag("--spare", *spares, "All storage nodes of cluster.spare that are still in service");
   retiring.add_flag("--yes", *confirmed, "Accept the risk without being asked");
 
   CLI::App& reinstating = line.add("reinstate", "Take a retired node, or its replacement, into service",

@@ -19,6 +19,7 @@
 #include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
 #include "output/json.h"
+#include "output/text.h"
 #include "output/type_report.h"
 
 namespace pluck {
@@ -33,6 +34,16 @@ std::vector<std::string> names_of(const std::vector<NodeId>& nodes, const Config
   std::ranges::transform(nodes, std::back_inserter(names),
                          [&](NodeId node) { return config.node(node).name; });
   return names;
+}
+
+/// The nodes that the cluster does without: the spares and those of no installed module, or else the rest.
+std::vector<std::string> names_of_idle(const ClusterStatus& status, const Config& config, bool are_spare) {
+  std::vector<NodeId> nodes = status.retired;
+  std::erase_if(nodes, [&](NodeId id) {
+    const Node& node = config.node(id);
+    return (node.is_spare || node.role == Role::readout || node.role == Role::finder) != are_spare;
+  });
+  return names_of(nodes, config);
 }
 
 /// The longest of the storage nodes' forecasts, in seconds. Nothing if one that works has none.
@@ -102,7 +113,10 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   }
   json["not_answering"] = names_of(status.not_answering, config);
   json["not_ready"] = names_of(status.not_ready, config);
-  json["retired"] = names_of(status.retired, config);
+  json["retired"] = names_of_idle(status, config, false);
+  json["spare"] = names_of_idle(status, config, true);
+  json["installed"] =
+      state != nullptr ? Json(list_ranges(config.detector.modules_but(state->uninstalled))) : Json();
   json["format"] = state != nullptr ? Json(state->version) : Json();
   json["versions"] = count_versions(residents);
   json["stale"] = names_of_stale(config, residents);
@@ -234,8 +248,15 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
     print_row("Scrub", "this round ends in " + roughly(*left));
   }
   print_nodes(status, config);
-  if (!status.retired.empty()) {
-    print_row("Retired", fmt::to_string(fmt::join(names_of(status.retired, config), ", ")));
+  if (const std::vector<std::string> names = names_of_idle(status, config, false); !names.empty()) {
+    print_row("Retired", fmt::to_string(fmt::join(names, ", ")));
+  }
+  if (const std::vector<std::string> names = names_of_idle(status, config, true); !names.empty()) {
+    constexpr size_t max_named = 12;
+    print_row("Spare", some_of(names, max_named));
+  }
+  if (const LogState* state = log_state(status); state != nullptr && !state->uninstalled.empty()) {
+    print_row("Installed", "modules " + list_ranges(config.detector.modules_but(state->uninstalled)));
   }
   if (const LogState* state = log_state(status); !residents.empty()) {
     print_row("Version", describe_versions(residents) +

@@ -59,6 +59,8 @@ buffer_s = {buffer}
 {hold}
 # A link that is silent for this long has stalled, and records stop waiting for it.
 # link_wait_s = 2
+# The modules that exist so far. See docs/operate/growing.md.
+# installed = "0-4"
 
 [cluster]
 # Relative to this file. It holds a folder for each node, the logs and the credentials.
@@ -71,6 +73,8 @@ base_port = {base_port}
 # storage_quota_bytes = 0
 # Whether both copies of real links' records may lie on one disk, as on a test stand.
 # same_disk = false
+# Hosts and nodes that may be absent, and can join within a run. See docs/operate/growing.md.
+# spare = []
 
 [selection]
 # The activity selector ignores hits with less charge.

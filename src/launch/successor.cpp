@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
+#include <fstream>
 
 #include "core/files.h"
 #include "launch/host.h"
@@ -18,6 +20,27 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration resignation_limit = 3s;
+
+/// A program has one in its file for each format that it knows, but for that of release 972fa891. So it need
+/// not be run to be asked.
+constexpr std::array<std::string_view, newest_version - oldest_spoken_version> format_marks{
+    "This program knows Pluck's format 6."};
+static_assert(!format_marks.back().empty());
+
+bool has_mark(const fs::path& program, std::string_view mark) {
+  constexpr size_t piece = 1U << 20;
+  std::ifstream file(program, std::ios::binary);
+  for (std::string text; file;) {
+    text.erase(0, text.size() - std::min(text.size(), mark.size()));
+    const size_t kept = text.size();
+    text.resize(kept + piece);
+    text.resize(kept + file.read(&text[kept], piece).gcount());
+    if (::memmem(text.data(), text.size(), mark.data(), mark.size()) != nullptr) {
+      return true;
+    }
+  }
+  return false;
+}
 
 std::vector<std::string> arguments_of(pid_t pid) {
   constexpr size_t most_bytes = 64U << 10;
@@ -77,22 +100,18 @@ Successor successor_of(const Config& config, const Node& node, pid_t pid) {
   return successor;
 }
 
-fs::path format_lock(const Config& config, const std::string& host, FormatVersion format) {
-  return lock_file(config, supervisor_of(host)).replace_extension(fmt::format(".format-{}", format));
-}
-
 std::optional<std::string> lack_of_format(const Config& config, const std::string& host,
                                           FormatVersion format) {
   const std::optional<pid_t> supervisor = living_lock_holder(lock_file(config, supervisor_of(host)));
-  if (!supervisor || format <= oldest_spoken_version ||
-      lock_holder(format_lock(config, host, format)) == supervisor) {
+  if (format <= oldest_spoken_version ||
+      has_mark(supervisor ? running_program_of(*supervisor) : program_path_of(::getpid()),
+               format_marks.at(format - oldest_spoken_version - 1))) {
     return std::nullopt;
   }
   return fmt::format(
       "the cluster has format {}, which the version installed on host {} does not know, and there is no way "
-      "back; "
-      "install the later version again, and run `pluck up --detach` there",
-      format, host);
+      "back; install the later version again{}",
+      format, host, supervisor ? ", and run `pluck up --detach` there" : "");
 }
 
 void let_member_resign(const Config& config, const Node& node, pid_t pid) {

@@ -28,9 +28,7 @@ struct Successor {
 /// `pid` is the node's process, which may be this one.
 Successor successor_of(const Config& config, const Node& node, pid_t pid);
 
-/// A supervisor holds this lock for each format that its program knows, but for that of release 972fa891.
-std::filesystem::path format_lock(const Config& config, const std::string& host, FormatVersion format);
-/// Why the program of the host's supervisor must not run a node in a cluster of that format (C4).
+/// Why the program that would take this process's place must not run in a cluster of that format (C4).
 std::optional<std::string> lack_of_format(const Config& config, const std::string& host,
                                           FormatVersion format);
 

@@ -68,7 +68,10 @@ class Supervisor {
     }
     rings_.step(now());
     for (Slot& slot : slots_) {
-      if (slot.wanted && !slot.child && now() >= slot.due && recalls_.is_wanted(slot.node)) {
+      if (slot.node.is_spare && recalls_.is_dismissed(slot.node) && end_node(slot)) {
+        spdlog::info("{} is spare, and the cluster does without it", slot.node.name);
+        slot.wanted = true;
+      } else if (slot.wanted && !slot.child && now() >= slot.due && recalls_.is_wanted(slot.node)) {
         start_if_dead(slot);
       }
     }
@@ -137,8 +140,14 @@ class Supervisor {
     slots_.push_back({node, lock_file(host_.config(), node.name), log_file(host_.config(), node.name)});
   }
 
-  /// Nodes outside the plan come and go with the settings.
+  /// Spares, and nodes outside the plan, come and go with the settings.
   void take_up(const Config& config) {
+    for (Slot& slot : slots_) {
+      const std::optional<NodeId> id = config.find_node(slot.node.name);
+      slot.node.is_spare = id && config.node(*id).is_spare;
+    }
+    recalls_.follow_spares(std::ranges::any_of(
+        config.nodes, [&](const Node& node) { return node.is_spare && node.host == host_.name(); }));
     std::erase_if(slots_, [&](const Slot& slot) {
       const bool has_left = slot.node.role > last_of(Role{}) && !config.find_node(slot.node.name);
       if (has_left) {
@@ -254,12 +263,6 @@ Result<> supervise(const Host& host, const Launcher& launcher) {
     PLUCK_TRY(hold_lock(attachment_lock(host)));
   }
   PLUCK_TRY(hold_lock_of(host.config(), host.supervisor()));
-  for (FormatVersion format = oldest_spoken_version + 1; format <= newest_version; ++format) {
-    // A host without inodes must still come up.
-    hold_lock(format_lock(host.config(), host.name(), format)).map_error([](const Error& error) {
-      spdlog::warn("{}", error.message);
-    });
-  }
 
   wear_badge(host.supervisor(), launcher.config_file, host.config());
   if (std::ranges::none_of(host.nodes(),

@@ -53,6 +53,27 @@ std::string advice_on(const RecentRefusals::Part& refused) {
   }
 }
 
+/// A readout node does not know which modules are installed. It names only its first few links, so the leader
+/// must have found no fault with its others.
+bool is_of_uninstalled_links(const ClusterStatus& status, const Config& config, const Node& node,
+                             const std::string& text) {
+  const LogState* const state = log_state(status);
+  if (node.role != Role::readout || !status.leader || state == nullptr || state->uninstalled.empty() ||
+      !text.starts_with("no data for")) {
+    return false;
+  }
+  const std::span<const ModuleStatus> modules = status.trigger->modules;
+  const auto is_installed = [&](LinkId link) {
+    return !state->uninstalled.contains(config.detector.module_of(link));
+  };
+  const auto is_stalled = [&](LinkId link) {
+    const uint32_t module = config.detector.module_of(link).value;
+    return module >= modules.size() || modules[module].stalled;
+  };
+  return std::ranges::none_of(Gist(text).links, [&](auto link) { return is_installed(LinkId(link)); }) &&
+         std::ranges::none_of(config.links_of_readout(node.index), is_stalled);
+}
+
 class AlarmFinder {
  public:
   AlarmFinder(const ClusterStatus& status, const Config& config) : status_(status), config_(config) {}
@@ -167,7 +188,9 @@ class AlarmFinder {
   std::vector<uint32_t> modules_where(Predicate wanted) const {
     std::vector<uint32_t> modules;
     for (uint32_t module = 0; status_.leader && module < status_.trigger->modules.size(); ++module) {
-      if (wanted(status_.trigger->modules[module])) {
+      const LogState* const state = log_state(status_);
+      if (wanted(status_.trigger->modules[module]) &&
+          (state == nullptr || !state->uninstalled.contains(ModuleId{module}))) {
         modules.push_back(module);
       }
     }
@@ -392,7 +415,7 @@ class AlarmFinder {
       const std::optional<Report>& report = status_.reports.at(node.id.value);
       for (const std::string& text :
            report && !status_.is_retired(node.id) ? report->alarms : std::span<const std::string>()) {
-        if (tells_of_loss(text)) {
+        if (tells_of_loss(text) || is_of_uninstalled_links(status_, config_, node, text)) {
           continue;
         }
         std::string words = Gist(text).words;
@@ -588,8 +611,8 @@ class AlarmFinder {
   void check_exclusions() {
     const LogState* const state = log_state(status_);
     if (state != nullptr) {
-      Alarm& alarm = raise_for(range_names(state->excluded), "links_excluded",
-                               "an operator has excluded link {} from new records");
+      Alarm& alarm = raise_for(range_names(state->excluded - config_.detector.links_of(state->uninstalled)),
+                               "links_excluded", "an operator has excluded link {} from new records");
       if (are_all_excluded(*state, config_) && state->phase == RunPhase::running) {
         alarm.text += "; that is every link, so no sample is saved";
         alarm.severity = Severity::critical;

@@ -148,6 +148,10 @@ def test_a_node_in_a_unit_of_its_own_exits_so_that_the_unit_starts_it_again(runn
         install(THIS_VERSION, program)
         assert cluster.status()["stale"] == ["monitor-0"]
 
+    install(last_release(), program)
+    assert "the cluster has format 6" in cluster.pluck("restart", expect=1).stderr
+    assert node.poll() is None
+
 
 def test_a_restart_halts_at_a_node_that_ends_again(running):
     cluster = running(restart=True, detector=DETECTOR)

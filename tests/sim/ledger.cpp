@@ -184,8 +184,15 @@ void Ledger::apply(const Accepted& accepted) {
   const Result<ModuleList> modules = select_modules(decision, settings_, cursor_);
   findings_.require(accepted.cursor == cursor_ && modules == accepted.modules, "reproducible",
                     "the modules or the cursor of {} do not follow from the log", name);
+  findings_.require(
+      std::ranges::none_of(accepted.modules,
+                           [&](ModuleId module) { return settings_.uninstalled.contains(module); }),
+      "reproducible", "{} has a module that is not installed", name);
   if (const auto* sequential = std::get_if<SequentialModules>(&decision.selector)) {
-    cursor_ = (cursor_ + sequential->count) % settings_.detector.modules;
+    for (uint32_t taken = 0; taken < sequential->count;
+         cursor_ = (cursor_ + 1) % settings_.detector.modules) {
+      taken += settings_.uninstalled.contains(ModuleId{cursor_}) ? 0 : 1;
+    }
   }
   triggers_[accepted.trigger] = {accepted, submitted_[{decision.key, decision.t}], loop_.elapsed()};
   ++unsaved_;

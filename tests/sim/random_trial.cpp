@@ -15,6 +15,7 @@
 #include "sim/mishap.h"
 #include "sim/peeks.h"
 #include "sim/small_limits.h"
+#include "sim/stages.h"
 #include "sim/stall.h"
 #include "sim/tight_room.h"
 #include "sim/workload.h"
@@ -156,8 +157,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
     limits.emplace(seed);
   }
   const bool mixes_versions = seed % 11 == 4 || seed % 11 == 9;
+  const bool keeps_format_5 = seed % 11 == 1 || seed % 11 == 6;
   const auto run = [&](Config config, const std::function<void(Trial&)>& body) {
-    if (seed % 11 == 1 || seed % 11 == 6) {
+    if (keeps_format_5) {
       config.format = oldest_spoken_version;
     }
     Trial trial(random.next(), config);
@@ -241,6 +243,13 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   }
   if (seed % 4 == 3 && outcome.findings.empty()) {
     run_volleys(seed, random, run);
+  }
+  if (seed % 20 == 18 && !mixes_versions && !keeps_format_5 && outcome.findings.empty()) {
+    run(staged_config(), [&](Trial& trial) {
+      trial.volley = random.one_of({1, 12});
+      trial.dump_every = seed % 40 == 18 ? random.spread(1s, 4s) : Duration{};
+      run_stages(trial);
+    });
   }
   return outcome;
 }

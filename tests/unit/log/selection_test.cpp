@@ -29,7 +29,7 @@ TEST(Selection, SeesOnlyTheInstalledModules) {
   staged.uninstalled = {{{ModuleId{1}, ModuleId{3}}, {ModuleId{5}, ModuleId{6}}}};
   const auto of = [&](const Selector& selector, uint32_t cursor = 0) {
     const Result<ModuleList> modules = select_modules({.selector = selector}, staged, cursor);
-    return modules ? fmt::to_string(fmt::join(*modules, ",")) : modules.error().message;
+    return modules ? fmt::format("{}", fmt::join(*modules, ",")) : modules.error().message;
   };
   EXPECT_EQ(of(AllModules{}), "0,3,4");
   EXPECT_EQ(of(RandomModules{2}), "0,4");
