@@ -88,7 +88,7 @@ class WrittenRun {
     header_.catalog = pages_.empty() ? header_.catalog : catalog_after(pages_.back().first, last_header_);
     header_.contents = summarise(++header_.number, body);
     const Bytes bytes =
-        Bytes::join(std::array{encode(header_, header_.format), encode(body, newest_version)});
+        Bytes::join(std::array{encode(header_, header_.format), encode(body, header_.format)});
     pages_.emplace_back(
         BlobRef{{name().era.value + 1, header_.number.value}, bytes.size(), checksum(bytes.view())}, bytes);
     last_header_ = header_;
