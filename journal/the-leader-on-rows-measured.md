@@ -46,3 +46,16 @@ As in [the cost of claims](the-cost-of-claims.md), on 16 cores, unverified. No r
 | After | 229, 231, 247 | 7.6, 6.7, 0.7 | 356, 316, 221 | 0.72, 0.73, 0.69 | 3.4, 3.5, 2.7 |
 
 It still does not hold. The data hosts take 7.4 to 7.8 of their eight cores. An earlier build saved 224 to 239 kHz on another day, so only figures that were taken in turn can be compared.
+
+## The rate that holds, and the cluster's profile
+
+The same command on 08ada396, on a quiet machine, unverified.
+
+| Offered from 4 clients, kHz | Holds |
+|---|---|
+| 400 | In three runs of three, with a p99 of 222, 174 and 209 ms |
+| 450 | In two |
+| 500 | In none |
+
+The sequencer's time is 60% Pluck's code, 23% the kernel's and 14% malloc's. It is flat otherwise: `Numbering::add` has most, with 5 to 6%.
+The data hosts' 14 cores are full: builders take 31%, links 25, readout nodes 21 and storage 18. [The next steps](the-leader-at-a-megahertz.md) start from here.
