@@ -38,13 +38,15 @@ def main() -> None:
     cluster = OwnCluster(options.pluck, options.folder)
     nodes = {node["pid"]: node for node in cluster.objects("nodes")}
 
-    before, first = read_sockets(), cluster.objects("status")[0]
+    first, before = cluster.objects("status")[0], read_sockets()
     time.sleep(options.seconds)
-    after, last = read_sockets(), cluster.objects("status")[0]
+    last, after = cluster.objects("status")[0], read_sockets()
     triggers = last["accepted"] - first["accepted"]
-    if first["epoch"] != last["epoch"] or triggers <= 0:
-        raise SystemExit("the leader changed, or accepted no trigger")
+    if first["epoch"] != last["epoch"] or cluster.objects("status")[0]["accepted"] <= last["accepted"]:
+        raise SystemExit("the leader changed, or the load did not last")
     leader = next(node for node in nodes.values() if node["name"] == last["leader"])
+
+    control_hosts = {node["host"] for node in nodes.values() if node["role"] == "trigger"}
 
     payload: Counter[str] = Counter()
     packets: Counter[str] = Counter()
@@ -53,7 +55,8 @@ def main() -> None:
         if nodes.get(pid, {}).get("host") != leader["host"] or receiver["host"] == leader["host"]:
             continue
         _, sent_before, segments_before = before.get((near, far), (0, 0, 0))
-        path = f"{nodes[pid]['role']} to {receiver['role']}"
+        place = " on a control host" if receiver["host"] in control_hosts else ""
+        path = f"{nodes[pid]['role']} to {receiver['role']}{place}"
         payload[path] += sent - sent_before
         packets[path] += segments - segments_before + (sent - sent_before) // SEGMENT_BYTES
     print_heading("From the leader's host", "Bytes a trigger", "With headers, at most")

@@ -36,9 +36,9 @@ is fetched again later. Only time in which the readout process was running count
 
 ## Builders on the same host
 
-With 32 channels or more, a builder maps the rings of its own host, which takes some seconds after its start. While the
+With 32 channels or more, or 16 striped modules, a builder maps the rings of its own host, which takes some seconds after its start. While the
 readout node is connected, the builder copies samples from the rings without asking, checks the stamps and computes the checksum. If any
-sample is not there, it asks the node to claim the ranges and say when they have come. If the rings still lack some, the node sends what it has.
+sample is not there, it waits up to 10 ms for a link that is about to write it, and otherwise asks the node to claim the ranges and say when they have come. If the rings still lack some, the node sends what it has.
 
 For a builder on another host, the node compresses what it sends.
 

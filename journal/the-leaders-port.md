@@ -41,3 +41,28 @@ A test counts the copies that the writer sends, with the holder's bytes arriving
 
 The third copy takes one round trip more, and clients' answers wait for it while etcd commits. That was not measured on real machines, and neither was the port.
 A storage node keeps its last four pages in memory.
+
+## Counted by the kernel
+
+`bench/leaders-port.py` adds up the sockets of every process on the leader's host. These are bytes for each trigger of `mixed` at 200 kHz from four clients, on 600 modules and ten loopback hosts, with a sample every 102 µs.
+Each build ran once, on a busy machine. The first run had a p99 of 885 ms, and the second held.
+
+| | 1a709365 | b4111f2d |
+|---|---|---|
+| Pages that the standbys read | 191.5 | 0 |
+| Pages that the leader writes | 115.9 | 84.0 |
+| Keeps | 14.6 | 41.6 |
+| Answers | 8.2 | 8.1 |
+| Jobs | 5.3 | 4.7 |
+| All | 337 | 140 |
+| With packet headers, at most | 354 | 149 |
+
+**Wrong guess: that only the leader uses its port.** Both standbys read each page from its first copy, which we had just moved to the leader's host ([1710](bugs/1710-standbys-read-the-log-through-the-leaders-port.md)). The model has no storage nodes, and could not show it.
+Readers now ask for the second copy of a large page first. That is the only change to this table. The other rows differ with the load of the machine.
+
+**A first remedy failed its own test.** It had each standby read the third copy on its own host. But third copies go to data hosts.
+
+**150 bytes on 200 hosts is not shown, and is probably missed by a little.** With a sample every 10 µs the model's jobs take 17 bytes, and not 5. On 30 hosts of an overloaded machine, which saved 121 kHz, the count was 175. Of that, 34 were pages that standbys read from the leader's host after all, as they do while the other holder is slow.
+A run on 200 loopback hosts was overloaded too, and its load seems to have ended during the count, so its 884 bytes tell nothing. The script now refuses such a count.
+
+**Keeps take 15 to 42 bytes here, against the model's 3.** So one Keep for a group is the next remedy after all. It is not built.

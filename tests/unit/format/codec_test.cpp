@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "format/builder_messages.h"
 #include "format/trigger_messages.h"
 
@@ -13,6 +15,36 @@ Submit sample_batch() {
   return {{{1, {"a-1", t, 10us, 40us, "beam", ListedModules{{ModuleId{9}, ModuleId{3}}}}},
            {2, {"a-2", t - 1s, 0us, 1ns, "", AllModules{}}},
            {3, {"a-3", t, 1us, 1us, "", ActiveModules{{{LinkId{31}, t + 5ns, -812}}, 1}}}}};
+}
+
+TEST(Codec, AVectorOfSampleRangesIsWrittenAndReadAsAnyOtherListIs) {
+  using Quick = std::vector<SampleRange>;
+  using Plain = absl::InlinedVector<SampleRange, 1>;
+  std::mt19937_64 random(1);
+  uint64_t sample = 0;
+  const auto next = [&] {
+    const uint64_t shift = random() % 2 == 0 ? random() % 64 : 48 + random() % 16;
+    const uint64_t step = random() >> shift;
+    return std::bit_cast<SampleIndex>(sample += random() % 2 == 0 ? step : 0 - step);
+  };
+  for (size_t list = 0; list < 2000; ++list) {
+    Quick ranges;
+    while (ranges.size() < list % 150) {
+      ranges.push_back({next(), next()});
+    }
+    const Bytes bytes = encode(ranges, newest_version);
+    ASSERT_EQ(bytes.text(), encode(Plain(ranges.begin(), ranges.end()), newest_version).text());
+    ASSERT_EQ(decode<Quick>(bytes.view()), ranges);
+
+    std::string text(bytes.text());
+    const size_t place = random() % text.size();
+    text[place] = static_cast<char>(random());
+    const Bytes damaged = Bytes::copy_of(list % 2 == 0 ? text : text.substr(0, place));
+    const std::optional<Quick> quick = decode<Quick>(damaged.view());
+    const std::optional<Plain> plain = decode<Plain>(damaged.view());
+    ASSERT_EQ(quick.has_value(), plain.has_value());
+    ASSERT_TRUE(!quick || std::ranges::equal(*quick, *plain));
+  }
 }
 
 TEST(Codec, ValuesComeBackUnchanged) {

@@ -9,6 +9,7 @@
 #include "readout/claims.h"
 #include "readout/hold_area.h"
 #include "readout/hold_check.h"
+#include "ring/claimed_frames.h"
 #include "unit/readout/readout_rig.h"
 
 namespace pluck {
@@ -32,6 +33,18 @@ TEST_F(LastResort, ClaimedFramesOutlastAnyOutageOfTheNode) {
   EXPECT_EQ(fetch({{LinkId{0}, LinkId{2}}, {at(64, 192), at(9984, 10'048)}}), complete);
   EXPECT_EQ(fetch(on_link(0, 192, 256)), Gaps{gap(0, 192, 256, GapReason::overwritten)});
   EXPECT_EQ(fetch(on_link(2, 64, 128)), Gaps{gap(2, 64, 128, GapReason::overwritten)});
+}
+
+TEST_F(LastResort, TheWriterSeesEachNewClaimThoughItHasSearchedBefore) {
+  const ClaimedFrames claimed = ClaimedFrames::by_keep(current.layout(), hold_memory, 0);
+  const auto is_claimed = [&](int64_t sample) { return claimed.contains(frame_of(t0 + sample)); };
+  EXPECT_FALSE(is_claimed(640));
+  keep({at(640, 704)});
+  EXPECT_TRUE(is_claimed(640));
+  EXPECT_FALSE(is_claimed(64));
+  keep({at(64, 128)});
+  EXPECT_TRUE(is_claimed(64));
+  EXPECT_FALSE(is_claimed(640));
 }
 
 /// The claim takes every slot, as those of triggers and dumps may together.

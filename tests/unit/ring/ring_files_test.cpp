@@ -145,13 +145,15 @@ TEST_F(RingFiles, AReaderThatRacesTheWriterForTheOldestFrameNeverKeepsATornCopy)
 
   const Ring ring(layout, readers_file->memory(), 0);
   std::vector<std::byte> copy(layout.frame_bytes);
-  int kept = 0;
-  for (int64_t attempt = 0; kept < 20'000; ++attempt) {
+  std::array<int, 2> kept{};  // By copy() and by copy_all().
+  for (int64_t attempt = 0; std::ranges::min(kept) < 20'000; ++attempt) {
     const FrameIndex frame = std::max(frame_of(ring.written()) - layout.slots + attempt % 4, FrameIndex{0});
-    if (ring.copy(samples_of(frame), copy.data()) > 0) {
+    const std::array all{samples_of(frame)};
+    const size_t way = attempt / 4 % 2;
+    if (way == 0 ? ring.copy(all[0], copy.data()) > 0 : ring.copy_all(all, copy.data()) != nullptr) {
       ASSERT_EQ(copy.front(), static_cast<std::byte>(frame.value));
       ASSERT_EQ(std::memcmp(copy.data(), copy.data() + 1, copy.size() - 1), 0);
-      ++kept;
+      ++kept.at(way);
     }
   }
 }
