@@ -24,10 +24,11 @@ def configure(cluster: OwnCluster, options: argparse.Namespace) -> None:
     cluster.init("wide", options.base_port, options.hosts)
     text = cluster.config.read_text()
     keys = {"modules": options.modules, "storage_quota_bytes": options.quota_mb * 1_000_000}
-    for key, value in (keys | {"dump_s": options.dump, "shares": "{ beam = 0.2 }"}).items():
+    for key, value in keys.items():
         text, found = re.subn(rf"(?m)^(# )?{key} = .*", f"{key} = {value}", text, count=1)
         assert found, key
-    cluster.config.write_text(text)
+    menu = f"dump_s = {options.dump}\nshares = {{ beam = 0.2 }}\n"
+    cluster.config.write_text(text.replace("\n[admission]\n", f"\n[admission]\n{menu}"))
 
 
 def flood(cluster: OwnCluster, options: argparse.Namespace) -> tuple[Counter[str], Any]:

@@ -10,6 +10,6 @@ So the same room was promised twice. By reading, the first dump keeps its sample
 **Cause.** `DumpAdmission::most_for_awaited` sets aside at most half of the disks for nodes that are awaited, so that a dead host cannot stop data taking.
 
 **Fix.** Not tried. Without that bound, a dead host's share makes all triggers `busy` on nearly empty disks, and then has them written off, which was bug 1005.
-That loses samples, where this costs a wait.
+That loses samples, where this costs a wait. [Counting it in full against new dumps alone](../the-menu.md#bug-1401) has the same fault.
 
 **Test.** `test_a_waiting_dump_keeps_more_than_half_of_the_disks` is expected to fail.

@@ -12,10 +12,13 @@ NEVER = 1_000_000_000
 PATIENT = Detector(modules=2, links_per_module=1, channels=1, sample_period_ns=100_000, buffer_s=300)
 
 
+def menu(**prescales):
+    """No stall of the machine makes the backlog full."""
+    return {"admission.max_wait_s": 300} | {f"admission.prescales.{name}": n for name, n in prescales.items()}
+
+
 def apply(cluster, **prescales):
-    cluster.reconfigure(
-        settings={f"admission.prescales.{name}": factor for name, factor in prescales.items()}
-    )
+    cluster.reconfigure(settings=menu(**prescales))
     return cluster.pluck("apply")
 
 
@@ -25,7 +28,7 @@ def typed(name, count):
 
 
 def test_apply_changes_a_prescale_within_the_run_and_restarts_nothing(running):
-    cluster = running(detector=PATIENT)
+    cluster = running(detector=PATIENT, settings=menu())
     pids = cluster.pids(*cluster.names("trigger", "monitor"))
     early = typed("noisy", 10)
     assert cluster.results(*early) == ["saved"] * 10
@@ -50,7 +53,7 @@ def test_apply_changes_a_prescale_within_the_run_and_restarts_nothing(running):
 
 
 def test_status_the_metrics_and_the_page_count_by_type(running, browser):
-    cluster = running(detector=PATIENT, settings={"admission.prescales.noisy": NEVER})
+    cluster = running(detector=PATIENT, settings=menu(noisy=NEVER))
     site = Site(cluster)
     browser.get(site.url)
     odd = 'an "odd" <b>é'
@@ -84,7 +87,7 @@ def test_status_the_metrics_and_the_page_count_by_type(running, browser):
 
 
 def test_python_hears_prescaled(running, pluck):
-    cluster = running(detector=PATIENT, settings={"admission.prescales.noisy": NEVER})
+    cluster = running(detector=PATIENT, settings=menu(noisy=NEVER))
     (outcome,) = pluck.Cluster(cluster.config).submit([pluck.Decision("a", now(), 1, 1, [0], "noisy")])
     assert (outcome.state, outcome.reason) == ("refused", "prescaled")
 
@@ -100,7 +103,7 @@ def test_a_noisy_type_leaves_a_share_and_a_dump_their_room(running):
     cluster = running(detector=detector, settings=settings)
 
     def send(name, length):
-        """Each has a volume's samples to itself, since it ends before the next begins."""
+        """It shares no sample, since the one before has ended."""
         t = now()
         (outcome,) = cluster.submit(window(str(t), t, t + length, modules="all", type=name))
         return outcome.last.get("detail", outcome.result)

@@ -19,7 +19,7 @@ MEGABYTES = 12
 def test_accepted_triggers_are_saved_and_released_whatever_takes_the_free_room(
     configured, cleanup, keeps_filling
 ):
-    settings = {"links.source": "udp", "detector.hold_s": 3}
+    settings = {"links.source": "udp", "detector.hold_s": 3, "admission.dump_s": 0}
     cluster, disks = on_disks(configured, cleanup, [{}] * 3, detector=NOISY, readouts=1, settings=settings)
     begin = send_noise(cluster, 500)
     resume = cluster.pause(*cluster.names("builder"))

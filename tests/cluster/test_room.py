@@ -22,7 +22,7 @@ def test_uneven_disks_accept_only_what_they_can_save(configured, cleanup):
     """The two small disks could take 52 MB with a copy of each pack on the large one. Records count twice."""
     detector = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
     sizes = [{"megabytes": size} for size in (200, 32, 32)]
-    settings = {"links.source": "udp", "detector.hold_s": 3}
+    settings = {"links.source": "udp", "detector.hold_s": 3, "admission.dump_s": 0}
     cluster, _ = on_disks(configured, cleanup, sizes, detector=detector, readouts=1, settings=settings)
     begin = send_noise(cluster, 1600)
     results = []
