@@ -55,4 +55,4 @@ The simulator's operator first changed every setting at once. A mutation that le
 
 - Nothing was tried on several machines, or under a real systemd. The tests stand in for both units.
 - Link processes keep their program until `down`, and so does a foreground `up` of 972fa891.
-- Spare hosts and a detector that grows are not built.
+- Spare hosts, a detector that grows, and restarts in waves have [their own entry](spares-and-stages.md).

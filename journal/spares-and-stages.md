@@ -32,3 +32,18 @@ On [40 machines](where-the-time-goes-on-40-machines.md) each had 4 GB of rings a
 - **Nodes go in waves** of 1, 2, 4 and so on, up to an eighth of their role. The first is alone, so a bad program stops there as before. A trigger waits for the slowest node of a wave, and not for their sum. Storage nodes go together only within a rack, whose loss is survived anyway. 200 hosts in ten racks then take 11 waves for the builders, as many for the readout nodes, and some 25 for the storage nodes, where they took 603 turns. That is counted, and not measured.
 - Calling a readout node ready before its pages are mapped was rejected. The next wave would then end nodes while these are still slow.
 
+## Measured
+
+All of it is single runs on one machine of 32 cores, at a load average of 110 to 240.
+
+`bench/live-changes.py build/pluck --seconds 22` has 1,500 UDP links on 20 data hosts, half of them spare, and one more spare with a builder and a storage node. The load is 20 kHz, of `mixed` or for the last row of four random modules. A second client asks 50 times a second for all modules, 3.2 s back. Every run verified, and no link process ended.
+
+| Change | Nodes | Took, s | Saved | Refused or incomplete | Longest wait, ms | Of the old windows |
+|---|---|---|---|---|---|---|
+| Add a host | 2 | 3.2 | 439,461 | 0 | 199 | 99 |
+| Drain it | 2 | 5.5 | 439,378 | 0 | 203 | 203 |
+| Install 75 modules on ten hosts | 40 | 9.2 | 440,000 | 0 | 150 | 136 |
+
+The last includes 5 s for the new rings to fill. A trial with 10 of 150 hosts (`--stages 15`) was cut off by a time limit, and has no result.
+
+One `pluck restart` of 106 nodes, on 32 data hosts in four racks with tiny rings, took 33 s in waves, and 137 s one at a time. Nothing was refused or incomplete. The machine's load was up to twice as high in the second, where etcd too took twice as long, so only about half of that ratio is the waves'.
