@@ -40,6 +40,19 @@ void read_dump(Section& section, const Config& config, SelfTriggerSettings& sett
                                    : std::max<Duration>(usual_dump - settings.dump_before, burst_span));
 }
 
+/// One link counts for half of a burst at most, unless the detector has no other.
+void check_burst_can_come(Section& root, const Config& config) {
+  const Geometry& detector = config.detector;
+  const uint64_t links = detector.links() - length_of(detector.links_of(config.uninstalled));
+  const uint64_t most = links == 1 && detector.links() > 1 ? 0 : links * detector.channels;
+  if (config.self_trigger.dump_clusters > most) {
+    root.refuse("self_trigger",
+                fmt::format("dump_clusters can be at most {} with the modules of detector.installed: a burst "
+                            "needs that many channels, on two links or more",
+                            most));
+  }
+}
+
 }  // namespace
 
 SelfTriggerSettings read_self_trigger(Section& root, const Config& config) {
@@ -78,6 +91,7 @@ void add_self_triggers(Section& root, Config& config) {
     root.refuse("self_trigger",
                 fmt::format("needs format {}; raise cluster.format first", NoteSearch::added_in));
   }
+  check_burst_can_come(root, config);
   if (!add_outside_plan(Role::self_trigger, config)) {
     root.refuse("self_trigger",
                 fmt::format("its ports would run past {}; lower cluster.base_port", UINT16_MAX));

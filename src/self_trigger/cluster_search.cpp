@@ -101,7 +101,6 @@ void ClusterSearch::read(TimeRange during, const SearchTerms* terms) {
     Feed& feed = feeds_[finder];
     if (terms == nullptr || terms->skipped.contains(finder)) {
       feed.pass(during.end, muting_);
-      gaps_.add(terms != nullptr ? during : TimeRange{}, feed.modules());
     } else {
       feed.read(during, terms->settings, muting_, pulses_);
       ends.push_back(std::ssize(pulses_));
@@ -145,6 +144,17 @@ void ClusterSearch::judge(const HitCluster& cluster, OnCluster on_cluster) {
 bool ClusterSearch::is_handicapped(DetectorTime time) const {
   return doubtful_until_ > time ||
          !(watch_.given_up() - (terms_.empty() ? RangeSet<uint32_t>{} : terms_.back().skipped)).empty();
+}
+
+/// A search that has just begun has seen no finder fall behind, and must not take back a dead one.
+RangeSet<uint32_t> ClusterSearch::dispensable() const {
+  RangeSet<uint32_t> finders = watch_.dispensable();
+  for (uint32_t finder = 0; finder < feeds_.size() && !terms_.empty(); ++finder) {
+    if (terms_.back().skipped.contains(finder) && !feeds_[finder].has_delivered()) {
+      finders.add({finder, finder + 1});
+    }
+  }
+  return finders;
 }
 
 uint64_t ClusterSearch::hits() const {

@@ -17,7 +17,7 @@ class ClusterSearch {
   using OnCluster = absl::FunctionRef<void(const HitCluster&, const SelfTriggerSettings&)>;
 
   /// Its clusters are right from `needed_from` on. `gaps` must outlive it, and hears of all that it leaves
-  /// out.
+  /// out, but for the skipped finders, which the leader counts.
   ClusterSearch(World& world, const Config& config, DetectorTime needed_from, GapList& gaps);
 
   /// Null unless the peer is a finder.
@@ -33,7 +33,8 @@ class ClusterSearch {
   DetectorTime closed_until() const { return clusterer_.closed_until(); }
   /// Whether another search may know more than this one of some time after `time`.
   bool is_handicapped(DetectorTime time) const;
-  RangeSet<uint32_t> dispensable() const { return watch_.dispensable(); }
+  /// The finders that it would do without.
+  RangeSet<uint32_t> dispensable() const;
 
   uint64_t hits() const;
   uint64_t withheld() const { return withheld_; }

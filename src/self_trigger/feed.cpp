@@ -61,6 +61,7 @@ void Feed::add(const HitBatch& batch, const SliceSummary& slice) {
               .begins_series = slice.name.number == 0,
               .is_unsure = slice.is_unsure};
   reached_ = slice.window.end;
+  has_delivered_ = true;
   hits_ += slice.rows.size();
   piece.pulses.reserve(slice.rows.size());
   for (size_t row = slice.rows.begin; row < slice.rows.end && !slice.is_unsure; ++row) {

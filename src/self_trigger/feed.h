@@ -26,6 +26,7 @@ class Feed {
   DetectorTime reached() const { return reached_; }
   /// The end of the last slice in which some link was searched.
   DetectorTime searched_until() const { return searched_until_; }
+  bool has_delivered() const { return has_delivered_; }
   bool is_full() const { return held_ >= most_held_; }
   uint64_t hits() const { return hits_; }
   const RangeSet<ModuleId>& modules() const { return modules_; }
@@ -62,6 +63,7 @@ class Feed {
   std::deque<Piece> pieces_;
   size_t held_ = 0;
   uint64_t hits_ = 0;
+  bool has_delivered_ = false;
   DetectorTime reached_;
   DetectorTime searched_until_;
   DetectorTime read_until_;

@@ -28,9 +28,10 @@ class SelfTrigger final : public Machine {
       : world_(world),
         config_(config),
         session_(world, config,
-                 {.on_event = [this](const DecisionEvent& event) { desk_.on_event(event); },
+                 {.on_event = [this](const DecisionEvent& event) { on_event(event); },
                   .on_busy_state = [this](const BusyState& state) { phase_ = state.phase; }}),
         desk_(world, config, session_, gaps_),
+        dumps_(world, config, session_),
         bursts_(config.detector) {}
 
   void on_open(Peer peer) override {
@@ -62,11 +63,19 @@ class SelfTrigger final : public Machine {
         take(cluster, settings);
       });
     }
-    next = std::min({next, exchange(), desk_.step()});
+    next = std::min({next, exchange(), desk_.step(), dumps_.step()});
     return std::min(next, session_.step());
   }
 
  private:
+  void on_event(const DecisionEvent& event) {
+    if (event.tag < DumpDesk::tags) {
+      dumps_.on_event(event);
+    } else {
+      desk_.on_event(event);
+    }
+  }
+
   Machine* part_for(Peer peer) {
     if (session_.owns(peer)) {
       return &session_;
@@ -125,6 +134,7 @@ class SelfTrigger final : public Machine {
       note.gaps = gaps_.within(note.decided);
       note.wanted_until = std::max(search_->position(), log_.decided_until) + terms_lead;
       note.skipped = search_->dispensable();
+      note.skipped.add(excluded_finders());
       noted_until_ = std::max(noted_until_, note.decided.end);
     } else if (!note.burst) {
       return;
@@ -146,7 +156,7 @@ class SelfTrigger final : public Machine {
     }
     if (log_.burst) {
       bursts_.forget_before(log_.burst->window.end);
-      desk_.submit(*log_.burst);
+      dumps_.submit(*log_.burst);
     }
     const DetectorTime idle_until = head.run_clock - head.state.run_clock_lead - run_clock_slack;
     const DetectorTime settled =
@@ -175,13 +185,25 @@ class SelfTrigger final : public Machine {
     search_.emplace(world_, config_, from, gaps_).learn(log_.terms, from);
   }
 
-  /// But for those whose links are all excluded, since nobody misses them.
-  std::vector<std::string> skipped_in(const SearchLog& log) const {
-    std::vector<std::string> names;
+  /// Those whose links are all excluded. They may be absent, as spares are, and nobody misses them.
+  RangeSet<uint32_t> excluded_finders() const {
+    RangeSet<uint32_t> finders;
     const auto is_excluded = [&](LinkId link) { return excluded_.contains(link); };
     for (const Node& finder : config_.nodes_of(Role::finder)) {
-      if (!log.terms.empty() && log.terms.back().skipped.contains(finder.index) &&
-          !std::ranges::all_of(config_.links_of_readout(finder.index), is_excluded)) {
+      if (!excluded_.empty() && std::ranges::all_of(config_.links_of_readout(finder.index), is_excluded)) {
+        finders.add({finder.index, finder.index + 1});
+      }
+    }
+    return finders;
+  }
+
+  /// But for the excluded ones.
+  std::vector<std::string> skipped_in(const SearchLog& log) const {
+    std::vector<std::string> names;
+    const RangeSet<uint32_t> missed =
+        log.terms.empty() ? RangeSet<uint32_t>{} : log.terms.back().skipped - excluded_finders();
+    for (const Node& finder : config_.nodes_of(Role::finder)) {
+      if (missed.contains(finder.index)) {
         names.push_back(finder.name);
       }
     }
@@ -217,6 +239,7 @@ class SelfTrigger final : public Machine {
                               {"skipped_finders", count(skipped.size())},
                               {"lag_seconds", seconds(lag)}}};
     desk_.add_to(report);
+    dumps_.add_to(report);
     add_alarms(report.alarms, skipped, muted, lag);
     return report;
   }
@@ -247,6 +270,7 @@ class SelfTrigger final : public Machine {
   GapList gaps_;
   Session session_;
   DecisionDesk desk_;
+  DumpDesk dumps_;
   BurstWatch bursts_;
   std::optional<ClusterSearch> search_;
 

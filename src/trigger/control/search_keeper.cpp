@@ -52,7 +52,42 @@ void SearchKeeper::end_run(DetectorTime at) {
   }
 }
 
+void SearchKeeper::follow_exclusions() {
+  if (clock_.is_set() && log_.state().excluded != excluded_) {
+    excluded_ = log_.state().excluded;
+    excluded_since_ = detector_now();
+  }
+}
+
+/// Nobody misses the hits of an excluded link.
+void SearchKeeper::add_skipped(TimeRange during, std::vector<SearchGap>& gaps) const {
+  const auto add = [&](TimeRange part, const RangeSet<uint32_t>& skipped, const RangeSet<LinkId>& excluded) {
+    SearchGap gap{part};
+    for (const Node& readout : config_.nodes_of(Role::readout)) {
+      if (part.empty() || !skipped.contains(readout.index)) {
+        continue;
+      }
+      for (const LinkId link : config_.links_of_readout(readout.index)) {
+        if (const ModuleId module = config_.detector.module_of(link); !excluded.contains(link)) {
+          gap.modules.add({module, module + 1});
+        }
+      }
+    }
+    if (!gap.modules.empty()) {
+      gaps.push_back(std::move(gap));
+    }
+  };
+  for (const SearchTerms& terms : log_.state().search.value().terms) {
+    if (const TimeRange part = terms.during & during; !part.empty()) {
+      const DetectorTime since = std::clamp(excluded_since_, part.begin, part.end);
+      add({part.begin, since}, terms.skipped, {});
+      add({since, part.end}, terms.skipped, excluded_);
+    }
+  }
+}
+
 void SearchKeeper::step() {
+  follow_exclusions();
   if (!is_open(log_.state().phase) || !clock_.is_set() || log_.state().version < NoteSearch::added_in ||
       (!log_.state().search && !settings_.is_on()) || are_disks_full()) {
     return;
@@ -92,6 +127,8 @@ Result<> SearchKeeper::note(const NoteSearch& note) {
         gaps.push_back({during & fresh, modules});
       }
     }
+    follow_exclusions();
+    add_skipped(fresh, gaps);
     decide_until(fresh.end, gaps.size() <= max_search_gaps ? std::move(gaps) : std::vector{all_of(fresh)});
   }
   extend_terms(note);

@@ -4,7 +4,8 @@
 // time on the same terms, whatever they have seen of the finders or of the configuration (H4).
 //
 // `decided_until` moves on when a self-trigger has had all earlier clusters answered, and its gaps are logged
-// in the same page. Time that it passes in any other way is a gap of all modules (H5).
+// in the same page, with those of the skipped finders. Time that it passes in any other way is a gap of all
+// modules (H5).
 #pragma once
 
 #include "format/trigger_messages.h"
@@ -33,6 +34,8 @@ class SearchKeeper {
   /// Each page would then take from the room that is kept for stopping and releasing.
   bool are_disks_full() const { return blobs_.free_bytes() < least_free_bytes; }
   void decide_until(DetectorTime until, std::vector<SearchGap> gaps);
+  void follow_exclusions();
+  void add_skipped(TimeRange during, std::vector<SearchGap>& gaps) const;
   void extend_terms(const NoteSearch& note);
   void log_gaps(std::vector<SearchGap> gaps);
   SearchGap all_of(TimeRange during) const;
@@ -42,6 +45,9 @@ class SearchKeeper {
   LogWriter& log_;
   const RunClock& clock_;
   SelfTriggerSettings settings_;
+  /// These links have been excluded ever since that time, which nothing in the log's state tells.
+  RangeSet<LinkId> excluded_;
+  DetectorTime excluded_since_;
 };
 
 }  // namespace pluck

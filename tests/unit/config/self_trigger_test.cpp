@@ -56,5 +56,14 @@ TEST(SelfTriggerTable, NamesEachMistake) {
   }
 }
 
+TEST(SelfTriggerTable, RefusesABurstThatTheInstalledModulesCannotGive) {
+  const std::string text =
+      detector + "installed = \"1\"\n[hits]\nthreshold = 60\n[self_trigger]\ndump_clusters = ";
+  EXPECT_TRUE(config_of(text + "16"));
+  const Result<Config> config = config_of(text + "17");
+  ASSERT_FALSE(config);
+  EXPECT_THAT(config.error().message, HasSubstr("at most 16 with the modules of detector.installed"));
+}
+
 }  // namespace
 }  // namespace pluck

@@ -160,6 +160,58 @@ TEST_P(SelfTrigger, GoesOnWithoutADeadFinderAndCountsItsTime) {
   EXPECT_LT(checker.unsearched(5), 300ms);
 }
 
+TEST_P(SelfTrigger, ASuccessorDoesNotTakeBackADeadFinder) {
+  Trial& trial = begin();
+  trial.faults.crash(finder(0), 1min);
+  trial.run_for(7s);
+  const Duration before = checker_->unsearched(2);
+  for (const uint32_t index : {0, 1}) {
+    trial.faults.crash(self_trigger(index), 300ms);
+    trial.run_for(6s);
+  }
+  EXPECT_LT(checker_->unsearched(2), before + 300ms);
+  settle();
+}
+
+TEST_P(SelfTrigger, MissesNoFinderWhileAllOfItsLinksAreExcluded) {
+  Trial& trial = begin(self_triggered_config(LinkLayout::striped));
+  const auto set_excluded = [&](bool excluded) {
+    for (const LinkId link : trial.config.links_of_readout(0)) {
+      trial.command(SetExcluded{{link, link + 1}, excluded});
+    }
+  };
+  set_excluded(true);
+  trial.run_for(4s);
+  trial.faults.crash(finder(0), 1min);
+  trial.run_for(12s);
+  EXPECT_LT(checker_->unsearched(3), 100ms);
+  set_excluded(false);
+  trial.run_for(3s);
+  trial.command(SetPhase{RunNumber{1}, RunPhase::paused});
+  trial.run_for(1s);
+  trial.command(SetPhase{RunNumber{1}, RunPhase::stopped});
+  trial.run_for(1s);
+  // What was undecided when they were included counts too: the 400 ms between two notes, and the lag.
+  EXPECT_THAT(checker_->unsearched(3), AllOf(Ge(3s), Le(3600ms)));
+}
+
+TEST_P(SelfTrigger, CountsASkippedFindersTimeUntilItsLinksAreExcluded) {
+  Trial& trial = begin(self_triggered_config(LinkLayout::striped));
+  trial.faults.crash(finder(0), 1min);
+  trial.run_for(8s);
+  for (const uint32_t index : {0, 1}) {
+    trial.faults.pause(self_trigger(index).id, 2500ms);
+  }
+  trial.run_for(2s);
+  for (const LinkId link : trial.config.links_of_readout(0)) {
+    trial.command(SetExcluded{{link, link + 1}, true});
+  }
+  trial.run_for(6s);
+  trial.command(SetPhase{RunNumber{1}, RunPhase::stopped});
+  trial.run_for(1s);
+  EXPECT_THAT(checker_->unsearched(3), AllOf(Ge(10s), Le(10'500ms)));
+}
+
 TEST_P(SelfTrigger, DoesNotWaitForAFinderWhoseLinksAreAllDead) {
   Trial& trial = begin();
   trial.faults.crash(trial.node(Role::link, 0), 10s);
@@ -244,6 +296,26 @@ TEST_P(SelfTrigger, TurnsEachBurstIntoOneDump) {
     EXPECT_TRUE(dumps[next].dump);
     EXPECT_GE(dumps[next].t, dumps[next - 1].window().end);
   }
+}
+
+TEST_P(SelfTrigger, DumpsOnePartOfABurstThatDoesNotFit) {
+  Config config = self_triggered_config();
+  config.storage_quota_bytes = 64U << 20;
+  config.self_trigger.dump_clusters = 12;
+  config.self_trigger.dump_before = 1s;
+  config.self_trigger.dump_after = 289s;
+  Trial& trial = begin(config);
+  for (uint32_t round = 0; round < 2; ++round) {
+    trial.run_for(4s);
+    trial.faults.crash(self_trigger(round), 500ms);
+  }
+  trial.run_for(4s);
+  const std::vector<Decision> dumps = checker_->decisions(burst_type);
+  ASSERT_EQ(dumps.size(), 1);
+  EXPECT_THAT(dumps[0].key, testing::EndsWith("-part"));
+  EXPECT_TRUE(dumps[0].dump);
+  EXPECT_EQ(dumps[0].before, 1s);
+  EXPECT_THAT(dumps[0].after, AllOf(Ge(10s), Le(145s)));
 }
 
 class SelfTriggerAtRandom : public SelfTrigger {};
