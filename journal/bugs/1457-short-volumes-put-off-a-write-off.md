@@ -10,6 +10,6 @@ Status: fixed
 
 The default was affected too, though later. As the disks fill, volumes are cut ever smaller, and each that is freed lets a few triggers in. 200 waiting triggers so cost 44 to 50 s of refusals.
 
-**Fix.** The archive now only has to keep up: it must have had nothing to do at some moment of every 2.5 s. Refusals for room count as one shortage through pauses of that length. A volume that was full when the shortage began has long shown its room when the 5 s end, so no samples are given up in vain for it.
+**Fix.** The archive now only has to keep up: it must free each volume within 2.5 s. To ask for moments in which it has nothing to do passed in the simulator, and still gave 44 s of refusals on a busy machine, where the next volume was always closed by then. Refusals for room count as one shortage through pauses of that length. A volume that was full when the shortage began has long shown its room when the 5 s end, so no samples are given up in vain for it.
 
 **Tests.** `AbsentReadouts.AreWrittenOffThoughVolumesAreShort` and `AreWrittenOffSoonAfterTheirLogBeginsToCostOtherTriggers`

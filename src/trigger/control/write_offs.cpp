@@ -4,6 +4,7 @@
 
 #include "core/limit.h"
 #include "core/wording.h"
+#include "log/volumes.h"
 
 namespace pluck {
 namespace {
@@ -53,7 +54,8 @@ void WriteOffs::step(Instant now) {
   for (const uint32_t readout : awaited()) {
     by_wait.emplace(parts_.promises.count_wait(readout, new_bytes), readout);
   }
-  watch_room(now);
+  watch_volumes(now);
+  watch_room();
   if (by_wait.empty() || !parts_.log.can_commit()) {
     short_since_ = never;
     return;
@@ -77,10 +79,29 @@ void WriteOffs::step(Instant now) {
   }
 }
 
-void WriteOffs::watch_room(Instant now) {
-  if (has_archive_freed_all_it_can(context_.config, parts_.log.state().volumes)) {
-    all_freed_at_ = now;
+void WriteOffs::watch_volumes(Instant now) {
+  const LogState& state = parts_.log.state();
+  std::erase_if(closed_at_, [&](const auto& entry) {
+    return find_volume(state, entry.first) == nullptr &&
+           (state.volumes.freed.volumes.contains(entry.first) ||
+            !state.volumes.freeable.volumes.contains(entry.first));
+  });
+  for (const auto* volumes : {&state.volumes.waiting, &state.volumes.dumps}) {
+    for (const LoggedVolume& volume : *volumes) {
+      if (!volume.end || !closed_at_.emplace(volume.id, now).second) {
+        continue;
+      }
+      // One that was held up, or a dump, may make much room.
+      if (volume.id < last_closed_ || is_dump_volume(number_of(volume.id))) {
+        short_since_ = never;
+      } else {
+        last_closed_ = volume.id;
+      }
+    }
   }
+}
+
+void WriteOffs::watch_room() {
   if (const std::optional<Instant> refused_at = parts_.disks.out_of_room_at()) {
     out_of_room_ = {*refused_at > out_of_room_.end + longest_pause ? *refused_at : out_of_room_.begin,
                     *refused_at};
@@ -89,7 +110,10 @@ void WriteOffs::watch_room(Instant now) {
 
 std::optional<std::string_view> WriteOffs::shortage(Instant now) {
   const LogState& state = parts_.log.state();
-  const bool archive_keeps_up = all_freed_at_ > now - longest_pause;
+  const bool archive_keeps_up =
+      context_.config.archive.is_on() && std::ranges::all_of(closed_at_, [now](const auto& entry) {
+        return entry.second > now - longest_pause;
+      });
   const bool keeps_refusing =
       parts_.disks.keeps_refusing(longest_shortage) ||
       (out_of_room_.end > now - longest_pause && out_of_room_.size() >= longest_shortage);
@@ -104,7 +128,7 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
   const bool is_short =
       state.phase == RunPhase::running && (lacks_room || parts_.admission.is_crowded_by_parked());
   short_since_ = is_short ? std::min(short_since_, now) : never;
-  if (short_since_ > now - longest_shortage || (lacks_room && all_freed_at_ < now)) {
+  if (short_since_ > now - longest_shortage) {
     return std::nullopt;
   }
   return lacks_room ? "the disks had no room for new ones"

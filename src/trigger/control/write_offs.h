@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "trigger/dumps/dump_stage.h"
@@ -34,8 +35,8 @@ class WriteOffs {
   enum class Scope : uint8_t { all, dumps };
 
   std::set<uint32_t> awaited() const;
-  /// Notes what the archive and the disks are doing.
-  void watch_room(Instant now);
+  void watch_volumes(Instant now);
+  void watch_room();
   /// In words, if new decisions are refused for lack of something that only the end of the wait would free.
   std::optional<std::string_view> shortage(Instant now);
   void write_off(std::span<const uint32_t> readouts, std::string_view reason, Scope scope = Scope::all);
@@ -45,7 +46,8 @@ class WriteOffs {
   Instant next_review_{};
   uint64_t counted_bytes_ = 0;  ///< Of LogWriter::sealed_bytes().
   Instant short_since_ = never;
-  Instant all_freed_at_{};      ///< When the archive last had nothing to do.
+  std::map<VolumeId, Instant> closed_at_;  ///< Of the volumes that the archive has yet to free.
+  VolumeId last_closed_;
   Range<Instant> out_of_room_;  ///< The first and the last of the latest series of refusals for room.
 };
 
