@@ -58,9 +58,11 @@ def test_a_hot_module_makes_only_its_own_triggers_busy(running):
 
 
 def test_a_readout_node_is_given_no_more_windows_than_it_can_be_told_of(running):
-    """They end some seconds ahead, so that all of them are unsaved at once."""
+    """They end some seconds ahead, so that all of them are unsaved at once.
+
+    The holds have more frames than a node can be told of, so each window could be a range of its own."""
     detector = Detector(modules=2000, links_per_module=1, channels=1, sample_period_ns=MS)
-    cluster = running(detector=detector, settings={"admission.max_wait_s": 600})
+    cluster = running(detector=detector, settings={"admission.max_wait_s": 600, "detector.hold_s": 120})
     start, first_half = now() + 9 * SECOND, list(range(1000))
     client = cluster.client()
     client.feed(*(window(f"k{n}", start, start + MS, send=0, modules=first_half) for n in range(1810)))
