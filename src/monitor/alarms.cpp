@@ -521,8 +521,11 @@ class AlarmFinder {
   void check_awaited_readouts() {
     if (const auto text =
             status_.leader ? describe_awaited_readouts(status_.trigger, config_) : std::nullopt) {
-      raise("readout_awaited", fmt::format("{}; the wait has used {:.0f}% of the log that it may keep", *text,
-                                           100 * status_.trigger->awaited_readouts.log_used))
+      const double used = status_.trigger->awaited_readouts.log_used;
+      raise("readout_awaited",
+            used > 0
+                ? fmt::format("{}; the wait has used {:.0f}% of the log that it may keep", *text, 100 * used)
+                : *text)
           .explains({delay});
     }
   }
