@@ -70,12 +70,12 @@ DetectorTime ClusterSearch::readable_until(const SearchTerms* terms) const {
   return std::min(until, front);
 }
 
-Instant ClusterSearch::step(OnCluster on_cluster) {
+Instant ClusterSearch::step(DetectorTime clock, OnCluster on_cluster) {
   Instant next = never;
   for (Feed& feed : feeds_) {
-    next = std::min(next, feed.step(gaps_));
+    next = std::min(next, feed.step(clock, gaps_));
   }
-  watch_.look(feeds_, position_, world_.now(), world_.clock());
+  watch_.look(feeds_, position_, world_.now(), clock);
   for (size_t periods = 0; periods < most_periods_of_step; ++periods) {
     const SearchTerms* const terms = terms_at(position_);
     const TimeRange during{position_, readable_until(terms)};

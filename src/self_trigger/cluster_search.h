@@ -27,7 +27,7 @@ class ClusterSearch {
   /// some time, as after a clock was set back. It is of no more use then.
   bool learn(const std::vector<SearchTerms>& terms, DetectorTime settled_until);
   /// Gives the clusters that have enough hits.
-  Instant step(OnCluster on_cluster);
+  Instant step(DetectorTime clock, OnCluster on_cluster);
 
   DetectorTime position() const { return position_; }
   DetectorTime closed_until() const { return clusterer_.closed_until(); }

@@ -42,7 +42,7 @@ void DumpDesk::submit(const Burst& burst) {
     return;
   }
   attempt_ = {.burst = burst};
-  if (burst.window.end + config_.buffer > world_.clock()) {
+  if (burst.window.end + config_.buffer > clock_.now()) {
     spdlog::info("asking for a dump of the burst at {}", nanoseconds(burst.t));
     ++bursts_;
     attempt_->whole_due = world_.now();
@@ -74,7 +74,7 @@ void DumpDesk::on_whole(const DecisionEvent& event, Attempt& attempt) {
   }
   note_refusal(event, attempt);
   const bool tries_again =
-      is_refused_as(event, busy, paused, no_run) && world_.clock() < attempt.burst.window.end;
+      is_refused_as(event, busy, paused, no_run) && clock_.now() < attempt.burst.window.end;
   if (tries_again) {
     attempt.whole_due = world_.now() + retry_interval;
   }

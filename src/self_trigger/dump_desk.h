@@ -6,6 +6,7 @@
 
 #include "client/session.h"
 #include "format/search_log.h"
+#include "self_trigger/heard_clock.h"
 
 namespace pluck {
 
@@ -15,8 +16,8 @@ class DumpDesk {
   static constexpr uint64_t tags = 2;
 
   /// Its arguments must outlive it, and `session` must pass the events of its tags on to on_event().
-  DumpDesk(World& world, const Config& config, Session& session)
-      : world_(world), config_(config), session_(session) {}
+  DumpDesk(World& world, const HeardClock& clock, const Config& config, Session& session)
+      : world_(world), clock_(clock), config_(config), session_(session) {}
 
   /// May be repeated.
   void submit(const Burst& burst);
@@ -42,6 +43,7 @@ class DumpDesk {
   void raise_alarm(const Attempt& attempt);
 
   World& world_;
+  const HeardClock& clock_;
   const Config& config_;
   Session& session_;
   std::optional<Attempt> attempt_;

@@ -9,7 +9,7 @@ namespace {
 constexpr Limit most_held_pulses{"most_held_pulses", 1U << 25, 1U << 16};
 /// A piece counts as this many.
 constexpr size_t piece_weight = 8;
-/// A slice that ends further ahead of this host's clock is of a clock that has leapt, and may come back.
+/// A slice that ends further ahead of the present is of a clock that has leapt, and may come back.
 constexpr Duration furthest_ahead = 3 * max_lead;
 
 RangeSet<LinkId> links_of(const Config& config, uint32_t finder) {
@@ -27,8 +27,7 @@ Range<ModuleId> modules_of(LinkRange links, const Geometry& detector) {
 }  // namespace
 
 Feed::Feed(World& world, const Config& config, uint32_t finder, DetectorTime begin)
-    : world_(world),
-      detector_(config.detector),
+    : detector_(config.detector),
       links_(links_of(config, finder)),
       collector_(HitCollector::start(world, config, {links_, begin}).value()),
       most_held_(most_held_pulses() / config.nodes_of(Role::finder).size()),
@@ -40,12 +39,14 @@ Feed::Feed(World& world, const Config& config, uint32_t finder, DetectorTime beg
   }
 }
 
-Instant Feed::step(GapList& gaps) {
+Instant Feed::step(DetectorTime clock, GapList& gaps) {
   if (collector_->has_news() && !is_full()) {
     const HitBatch batch = collector_->take();
     const DetectorTime before = reached_;
     for (const SliceSummary& slice : batch.slices) {
-      add(batch, slice);
+      if (slice.window.end <= clock + furthest_ahead) {
+        add(batch, slice);
+      }
     }
     note_unsearched(batch, {before, reached_}, gaps);
   }
@@ -54,7 +55,7 @@ Instant Feed::step(GapList& gaps) {
 
 /// The first slice that covers a time counts.
 void Feed::add(const HitBatch& batch, const SliceSummary& slice) {
-  if (slice.window.end <= reached_ || slice.window.end > world_.clock() + furthest_ahead) {
+  if (slice.window.end <= reached_) {
     return;
   }
   Piece piece{.window = {std::max(slice.window.begin, reached_), slice.window.end},

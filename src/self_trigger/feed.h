@@ -19,7 +19,7 @@ class Feed {
 
   Machine& collector() { return *collector_; }
   /// Takes what has arrived, unless it is full. Notes what the finder has not searched.
-  Instant step(GapList& gaps);
+  Instant step(DetectorTime clock, GapList& gaps);
   const std::optional<Error>& error() const { return collector_->error(); }
 
   /// No more hits will come for any earlier time.
@@ -54,7 +54,6 @@ class Feed {
   void count_afresh_at(Piece& piece, Muting& muting) const;
   void drop(DetectorTime until, Muting& muting);
 
-  World& world_;
   Geometry detector_;
   RangeSet<LinkId> links_;
   RangeSet<ModuleId> modules_;

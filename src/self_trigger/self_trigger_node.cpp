@@ -31,7 +31,7 @@ class SelfTrigger final : public Machine {
                  {.on_event = [this](const DecisionEvent& event) { on_event(event); },
                   .on_busy_state = [this](const BusyState& state) { phase_ = state.phase; }}),
         desk_(world, config, session_, gaps_),
-        dumps_(world, config, session_),
+        dumps_(world, clock_, config, session_),
         bursts_(config.detector) {}
 
   void on_open(Peer peer) override {
@@ -59,9 +59,10 @@ class SelfTrigger final : public Machine {
     }
     Instant next = never;
     if (search_) {
-      next = search_->step([this](const HitCluster& cluster, const SelfTriggerSettings& settings) {
-        take(cluster, settings);
-      });
+      next = search_->step(clock_.latest(),
+                           [this](const HitCluster& cluster, const SelfTriggerSettings& settings) {
+                             take(cluster, settings);
+                           });
     }
     next = std::min({next, exchange(), desk_.step(), dumps_.step()});
     return std::min(next, session_.step());
@@ -122,6 +123,7 @@ class SelfTrigger final : public Machine {
     asked_at_ = world_.now();
     session_.ask_head([this](Head head) {
       phase_ = head.state.phase;
+      clock_.hear(head.run_clock - head.state.run_clock_lead);
       head_ = std::move(head);
     });
     return never;
@@ -151,7 +153,7 @@ class SelfTrigger final : public Machine {
     has_run_ = is_open(head.state.phase) && head.state.search;
     const SearchLog last = std::exchange(log_, head.state.search.value_or(SearchLog{}));
     // The leader itself moves the log on only where the samples are gone.
-    if (log_.decided_until > std::max({last.decided_until, noted_until_, world_.clock() - config_.buffer})) {
+    if (log_.decided_until > std::max({last.decided_until, noted_until_, clock_.now() - config_.buffer})) {
       other_heard_at_ = world_.now();
     }
     if (log_.burst) {
@@ -225,8 +227,7 @@ class SelfTrigger final : public Machine {
         muted.push_back(name_of_wire(wire, config_.detector));
       }
       bursts_.forget_before(search_->closed_until() - burst_span);
-      lag =
-          has_run_ ? std::max(world_.clock() - std::max(search_->position(), log_.decided_until), 0ns) : 0ns;
+      lag = has_run_ ? std::max(clock_.now() - std::max(search_->position(), log_.decided_until), 0ns) : 0ns;
     }
     const auto count = [](uint64_t number) { return static_cast<double>(number); };
     Report report{.ready = true,
@@ -267,6 +268,7 @@ class SelfTrigger final : public Machine {
 
   World& world_;
   const Config& config_;
+  HeardClock clock_{world_};
   GapList gaps_;
   Session session_;
   DecisionDesk desk_;

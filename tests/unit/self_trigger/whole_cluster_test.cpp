@@ -318,6 +318,24 @@ TEST_P(SelfTrigger, DumpsOnePartOfABurstThatDoesNotFit) {
   EXPECT_THAT(dumps[0].after, AllOf(Ge(10s), Le(145s)));
 }
 
+TEST_P(SelfTrigger, NeedsNoRightClockOnItsHosts) {
+  Config config = self_triggered_config();
+  config.self_trigger.dump_clusters = 12;
+  config.self_trigger.dump_before = 500ms;
+  config.self_trigger.dump_after = 1s;
+  Trial& trial = begin(config);
+  for (const Duration error : {10min, -10min}) {
+    for (const uint32_t index : {0, 1}) {
+      trial.faults.skew_clock(self_trigger(index).host, error);
+    }
+    trial.run_for(1s);
+    const size_t dumps = checker_->decisions(burst_type).size();
+    trial.run_for(8s);
+    EXPECT_GT(checker_->decisions(burst_type).size(), dumps) << seconds(error);
+  }
+  expect_nothing_left_out();
+}
+
 class SelfTriggerAtRandom : public SelfTrigger {};
 
 /// PLUCK_SELF_TRIGGER_SEEDS asks for more.
