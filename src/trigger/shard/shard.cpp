@@ -78,6 +78,7 @@ void Shard::take_orders() {
     keeper_.take(orders, intake);
     facts_ = orders.facts;
     review_ = orders.review != nullptr ? orders.review : review_;
+    dispatcher_.note_wide_flood(orders.terms.is_wide_flood);
     planner_.set_terms(std::move(orders.terms), facts_->log);
     for (FetchBatch& batch : sorter_.batches_of(orders.fetches)) {
       PLUCK_CHECK(review_ != nullptr);

@@ -26,6 +26,7 @@ class JobTap {
   int64_t samples_in(JobClass job_class) const { return samples_[job_class]; }
 
   std::optional<JobClass> held_up;
+  std::optional<NodeId> stuck;  ///< A builder, all of whose jobs are held up.
 
  private:
   void see(NodeId from, NodeId to, std::vector<Message>& messages) {
@@ -33,7 +34,7 @@ class JobTap {
     const Message message = messages.front();
     dispatch<Job>(message, std::bind_front(&JobTap::note, this));
     dispatch<JobDone>(message, [&](const JobDone& done) {
-      if (classes_[{done.epoch, done.number}] == held_up) {
+      if (classes_[{done.epoch, done.number}] == held_up || from == stuck) {
         messages.clear();
       }
     });
@@ -177,6 +178,54 @@ TEST_P(Scenario, AFloodOfTriggersOnAllModulesNeitherDelaysSmallOnesNorMakesThemB
   EXPECT_LT(longest_wait(small), 100ms);
 }
 
+TEST_P(Scenario, AFloodThatIsOverMakesNoTriggerBusyForAnotherModulesBacklog) {
+  Config config = one_group_config();
+  config.detector.modules = 40;
+  config.selection.weights.resize(config.detector.modules, 1);
+  config.max_wait = 500ms;
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  tap.held_up = JobClass::bulk;
+  ListedModules others;
+  for (ModuleId other{1}; other.value < config.detector.modules; ++other) {
+    others.modules.push_back(other);
+  }
+  Attempts wide;
+  for (int turn = 0; turn < 150; ++turn) {
+    for (int count = 0; count < (turn < 40 ? 10 : 1); ++count) {
+      wide.push_back(&trial.submit(decision(others, -50ms, 100us)));
+    }
+    trial.submit(decision(module(0), -50ms, 10ms));
+    trial.submit(decision(module(3), -60ms, 100us));
+    trial.run_for(20ms);
+  }
+  trial.run_for(200ms);
+  EXPECT_TRUE(is_busy(wide[399]));
+  EXPECT_LT(longest_wait({wide.end() - 50, wide.end()}), 100ms);
+}
+
+TEST_P(Scenario, ABuilderThatFinishesNothingHoldsUpAFloodNoLongerThanOtherSmallTriggers) {
+  Config config = small_config();
+  config.detector = {.modules = 40, .links_per_module = 1, .channels = 1, .sample_period = 1ms};
+  config.selection.weights.resize(config.detector.modules, 1);
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  Attempts wide;
+  for (int turn = 0; turn < 250; ++turn) {
+    if (turn == 50) {
+      EXPECT_GT(tap.samples_in(JobClass::bulk), 0);
+      tap.stuck = trial.node(Role::builder, 0).id;
+    }
+    for (int count = 0; count < 10; ++count) {
+      wide.push_back(&trial.submit(decision(AllModules{}, -50ms, 1ms)));
+    }
+    trial.run_for(20ms);
+  }
+  trial.run_for(2s);
+  EXPECT_GT(longest_wait(wide), 1s);
+  EXPECT_LT(longest_wait(wide), 2s);
+}
+
 TEST_P(Scenario, AModestClientGoesPastTheNormalBacklogOfAnother) {
   Config config = one_group_config();
   config.max_wait = 1s;
@@ -262,6 +311,31 @@ TEST_P(Scenario, AHugeTriggerMakesNoModuleBusyThatIsOverItsShare) {
   }
   trial.run_for(200ms);
   EXPECT_LT(longest_wait(hot), 200ms);
+}
+
+TEST_P(Scenario, AHugeTriggerHoldsUpNoFloodOfTriggersOnAllModules) {
+  Config config = config_with({.modules = 40, .links_per_module = 1, .channels = 15, .sample_period = 100us},
+                              {.builders = 1});
+  config.max_wait = 400ms;
+  config.hold = 4s;
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  Attempts wide;
+  const auto play = [&](Duration length) {
+    for (wide.clear(); length > 0s; length -= 20ms) {
+      for (int count = 0; count < 10; ++count) {
+        wide.push_back(&trial.submit(decision(AllModules{}, 0s, 1ms)));
+      }
+      trial.run_for(20ms);
+    }
+    trial.run_for(100ms);
+  };
+  play(500ms);
+  EXPECT_GT(tap.samples_in(JobClass::bulk), 0);
+  tap.held_up = JobClass::bulk;
+  accepted(trial.submit(decision(AllModules{}, -50ms, 1500ms)));
+  play(1s);
+  EXPECT_LT(longest_wait(wide), 200ms);
 }
 
 TEST_P(Scenario, ASizeableTriggerDoesNotWaitForALargeOne) {

@@ -139,6 +139,20 @@ TEST_P(Overload, ADecisionThatLeavesTheBufferInTheLeadersQueueIsBusyAndNotTooLat
   EXPECT_EQ(share_of(flood.flood, RefusalReason::too_late), 0);
 }
 
+TEST_P(Overload, NorIsOneOfATypeWithAShareTooLate) {
+  Trial& trial = begin(many_modules());
+  const SlowLeader slow(trial);
+  Decision beam = on_all_modules;
+  beam.type = "beam";
+  Flood flood(trial, beam);
+  flood.delay = trial.config.buffer - trial.config.max_wait / 2;
+  trial.run_for(flood.delay);
+  flood.play(1500ms, 400);
+  trial.run_for(3s);
+  EXPECT_GT(longest_wait(flood.flood), trial.config.buffer - flood.delay);
+  EXPECT_EQ(share_of(flood.flood, RefusalReason::too_late), 0);
+}
+
 TEST_P(Overload, TenTimesWhatTheLeaderCanTakeCostsNeitherItsRateNorAModestClient) {
   Trial& trial = begin(many_modules());
   const SlowLeader slow(trial);

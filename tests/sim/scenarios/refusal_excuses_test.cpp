@@ -36,6 +36,21 @@ TEST_P(RefusalExcuses, AnIdleClusterIsNeverBusy) {
   EXPECT_FALSE(is_justified(busy, dump()));
 }
 
+TEST_P(RefusalExcuses, ALongWaitIsBusyOnlyForAWindowThatLeftTheBufferMeanwhile) {
+  const Duration long_wait = trial.config.max_wait / 2;
+  const auto is_excused = [&](Duration waited, Duration gone_for) {
+    return trial.answers.refusals.is_justified(
+        {.decision = decision(module(0), -trial.config.buffer - gone_for),
+         .sent_at = trial.loop.elapsed() - waited,
+         .refusal = busy,
+         .refusal_detail = "client backlog"});
+  };
+  EXPECT_TRUE(is_excused(long_wait, 10ms));
+  EXPECT_FALSE(is_excused(long_wait, -10ms));
+  EXPECT_FALSE(is_excused(long_wait, long_wait + 10ms));
+  EXPECT_FALSE(is_excused(long_wait / 2, 10ms));
+}
+
 TEST_P(RefusalExcuses, AFullHoldIsBusyOnlyForWhatDoesNotFitAndUntilItsTriggersAreSaved) {
   const Attempt& ahead = accepted(trial.submit(decision(module(0), 5s, 1500ms)));
   EXPECT_TRUE(is_justified(busy, decision(module(0), 0s, 1s), full_hold));

@@ -86,6 +86,9 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     return *cause == DeadCause::storage ? no_room("storage is full") : busy("backlog is full");
   }
   if (lacks_bulk_room(candidate) && !has_own_room(share)) {
+    if (!size_limit_.is_large(samples, modules.size())) {
+      flood_.add_refused(modules.size());
+    }
     return busy("backlog of large triggers is full");
   }
   if (!scattered_.has_room(candidate.window, modules, candidate.is_modest || has_own_room(share), now)) {
@@ -136,7 +139,7 @@ bool Admission::lacks_bulk_room(const Candidate& candidate) const {
 }
 
 bool Admission::refuses_flood() const {
-  return flood_.is_on() &&
+  return is_flood_bulk() &&
          std::ranges::any_of(groups_, [](const Group& group) { return group.bulk.is_full; });
 }
 
@@ -333,7 +336,8 @@ void Admission::remove(const Rows& rows) {
 }
 
 void Admission::review_waiver() {
-  shards_.waive_shares(!huge_.empty() && most_wait_ <= shares_[0].wait / 2);
+  shards_.waive_shares(is_waived());
+  shards_.note_wide_flood(is_flood_bulk());
 }
 
 void Admission::count(const Rows& rows, int64_t sign) {
@@ -366,8 +370,7 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
-  flood_.review(context_.world.now(), refuses_flood());
-  shards_.note_wide_flood(flood_.is_on());
+  flood_.review(context_.world.now());
   review_scattered();
   review_stall();
   review_waiver();

@@ -32,7 +32,7 @@ namespace pluck {
 ///
 /// A huge trigger fills the bulk class by itself. While one is unsaved and the normal class keeps up, no
 /// module counts as over its share, since its small triggers would queue behind the huge one, or be refused
-/// for it.
+/// for it. Nor does a flood count as large.
 ///
 /// A type with a reserved share has that part of the wait, of each hold area and of the disks to itself, and
 /// competes for the common part with all others.
@@ -151,6 +151,8 @@ class Admission {
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
   bool lacks_bulk_room(const Candidate& candidate) const;
+  bool is_waived() const { return !huge_.empty() && most_wait_ <= shares_[0].wait / 2; }
+  bool is_flood_bulk() const { return flood_.is_on() && !is_waived(); }
   bool refuses_flood() const;
   void review_stall();
   void review_groups();

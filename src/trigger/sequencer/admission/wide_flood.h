@@ -17,12 +17,16 @@ class WideFlood {
   explicit WideFlood(const SizeLimit& sizes) : sizes_(sizes) {}
 
   void add(const Rows& rows);
-  /// Call it every few milliseconds. It does not end while such triggers are being refused.
-  void review(Instant now, bool is_refusing);
+  /// A trigger that is refused as part of the flood keeps it going, as it would if it were taken.
+  void add_refused(size_t modules) { add_wide(modules); }
+  /// Call it every few milliseconds.
+  void review(Instant now);
 
   bool is_on() const { return is_on_; }
 
  private:
+  void add_wide(size_t modules);
+
   const SizeLimit& sizes_;
   // These fade with time. Windows count once for each module.
   double wide_triggers_ = 0;

@@ -232,7 +232,9 @@ uint32_t Judge::judge_part(const Batch& batch, const Inbox::Offer& offer, std::o
                                 : take(batch, row, peer))) {
       continue;
     }
-    if (!is_plain && is_chosen && has_aged_in_queue(row) && refuse_as_late(batch, row, peer)) {
+    if (!is_plain && is_chosen && has_aged_in_queue(row) &&
+        refuse_if_new(batch, row, peer, over_its_share())) {
+      too_many_ += traits.share == 0 ? 1 : 0;
       continue;
     }
     Candidate candidate = row_of(batch, row);

@@ -99,16 +99,16 @@ Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, 
 
 void Dispatcher::submit(Order order) {
   const Instant created = order.created;
-  enqueue(std::move(order), created);
+  enqueue(std::move(order), created).is_quick = is_wide_flood_;
 }
 
-void Dispatcher::enqueue(Order order, Instant since) {
+Dispatcher::Open& Dispatcher::enqueue(Order order, Instant since) {
   const JobNumber number = order.job.number = ++last_number_;
   Queue& queue = queues_[order.group][order.job.job_class];
   queue.bytes += order.bytes;
   queue.unfinished.emplace(since, number);
   queue.waiting.emplace(since, number);
-  open_[number] = {std::move(order), since};
+  return open_[number] = {std::move(order), since};
 }
 
 Order Dispatcher::remove(JobNumber number) {
@@ -231,8 +231,12 @@ bool Dispatcher::has_job_from(uint32_t readout, Instant latest) const {
 bool Dispatcher::is_stuck(Builder& builder, Instant now) const {
   builder.overtaken_at =
       newest_stored_ > builder.quiet_since + usual_job_time ? std::min(builder.overtaken_at, now) : never;
-  const bool has_only_bulk = builder.loads[JobClass::bulk].jobs == builder.jobs.size();
-  return builder.overtaken_at <= now - (has_only_bulk ? longest_bulk_time : longest_job_time);
+  const auto is_quick = [this](JobNumber number) {
+    const Open& open = open_.at(number);
+    return open.is_quick || !is_bulk(open.order.job.job_class);
+  };
+  return builder.overtaken_at <= now - longest_job_time &&
+         (builder.overtaken_at <= now - longest_bulk_time || std::ranges::any_of(builder.jobs, is_quick));
 }
 
 void Dispatcher::note_failure(uint32_t builder) {
@@ -332,6 +336,7 @@ void Dispatcher::take_back(uint32_t builder) {
   while (!builders_[builder].jobs.empty()) {
     Open& open = open_.at(builders_[builder].jobs.back());
     unassign(open);
+    open.is_quick = false;  // It may be a large trigger's after all, and must not go round for ever.
     note_failure_at(builder, open.order);
     queues_[open.order.group][open.order.job.job_class].waiting.emplace(open.since, open.order.job.number);
   }

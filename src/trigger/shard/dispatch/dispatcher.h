@@ -33,6 +33,8 @@ class Dispatcher {
              DeliveryWatch& deliveries, PassWatch& passes, std::function<void(Job&)> complete_job);
 
   void submit(Order order);
+  /// As in WideFlood. Bulk jobs are then mostly of small triggers.
+  void note_wide_flood(bool is_on) { is_wide_flood_ = is_on; }
   /// What the report adds to its task. Nothing if an earlier report has counted, or if it has deferred
   /// links or many gaps. Such a report waits for review().
   std::optional<Progress> on_done(JobDone report);
@@ -59,6 +61,7 @@ class Dispatcher {
     Instant first_sent = never;  ///< From then on its links stay the same, since any attempt may report.
     std::optional<uint32_t> builder;
     Instant assigned_at;
+    bool is_quick = false;  ///< Its builder gets no more time than for a normal job, whatever its class.
   };
   struct Queue {
     absl::btree_set<std::pair<Instant, JobNumber>> unfinished;
@@ -79,7 +82,7 @@ class Dispatcher {
     uint32_t failures = 0;         ///< Since it last stored a pack.
   };
 
-  void enqueue(Order order, Instant since);
+  Open& enqueue(Order order, Instant since);
   void enqueue_retry(Order order);
   Order remove(JobNumber number);
   std::span<const uint32_t> builders_for(uint32_t group) const;
@@ -128,6 +131,7 @@ class Dispatcher {
   uint32_t last_group_ = 0;
   Instant newest_stored_ = Instant::min();  ///< When the latest job went out that has stored a pack.
   JobNumber last_number_;
+  bool is_wide_flood_ = false;
 };
 
 }  // namespace pluck
