@@ -66,6 +66,7 @@ The rings are longer than the buffer by 0.6 s, and counting that would put off a
 ### Triggers on all modules
 
 Making them all bulk was rejected. `mixed` has 200 a second at 200 kHz, which would give every group a second job at nearly every tick. They are bulk only from about 250 a second, while they have twice the windows of all others. Admission decides that, since it must also refuse them for the bulk backlog, and tells the shards.
+They are not bulk [beside a huge trigger](bugs/1811-a-huge-trigger-stops-a-flood.md), and their builders get [no more time](bugs/1810-a-stuck-builder-holds-a-flood-for-15-s.md) than for normal jobs.
 Only the simulator shows the gain: with the bulk class held up, small triggers wait under 100 ms and none is refused.
 
 **It does not help if the leader's own thread is the limit.** A client's decisions are judged in their order, so its small ones then wait in the intake with its wide ones. With 30% on all modules, five hosts showed that: 1.2 s for both kinds.
@@ -77,6 +78,10 @@ A late decision that waited 2 s in the leader's queue had left the buffer by the
 On five hosts at 8% of the rates, all twelve cases held, and eleven passed at the peak. `late` was not normal 2 s after it, with a generator that was late. Only two of the peaks were high enough for refusals.
 
 On 30 hosts at half of the rates, the leader's first thread got a fifth of a core, and none of five cases recovered, plain traffic among them. With 400 hits the generator itself was late, and waits reached 10 s. **That may be a cliff,** and needs a quiet machine.
+
+It was then played twice on four busy cores, at 20 and 40 kHz with a peak of five times that. Waits reached 12.4 and 8.0 s, but the generator sent up to 8.7 and 5.8 s late, and no decision spent over 2.8 s in the leader's intake.
+In the first run the Throttle was traced. It gave each session a credit once its queue was 2 s old or crowded its porter, as it should. The leader was also replaced once. In the second, the clients' 256 MiB of open decisions were full, which held the generator back for 5.4 s.
+A porter decodes all hits even of a decision that is then refused as late, so a queue that has formed goes slowly. Whether that matters with cores to spare is still unknown.
 
 ## Wrong guesses
 
