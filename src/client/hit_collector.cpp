@@ -79,9 +79,16 @@ HitBatch HitCollector::take() {
   return std::exchange(batch_, {});
 }
 
+/// A finder of an old format may have come back with a newer one.
 void HitCollector::on_open(Peer peer) {
-  if (const Result<> fit = check_format_of_finder(world_, *lines_.at(peer).finder); !fit) {
-    error_ = fit.error();
+  const bool had_error = std::exchange(error_, std::nullopt).has_value();
+  for (const auto& [each, line] : lines_) {
+    if (each != peer && !(had_error && world_.is_open(each))) {
+      continue;
+    }
+    if (const Result<> fit = check_format_of_finder(world_, *line.finder); !fit) {
+      error_ = fit.error();
+    }
   }
   has_lines_to_ask_ = true;
 }

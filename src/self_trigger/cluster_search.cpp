@@ -46,7 +46,8 @@ Machine* ClusterSearch::collector_of(Peer peer) {
 bool ClusterSearch::learn(const std::vector<SearchTerms>& terms, DetectorTime settled_until) {
   terms_ = terms;
   settled_until_ = std::max(settled_until, terms.empty() ? DetectorTime{} : terms.back().during.end);
-  return terms_at(without_terms_until_ - 1ns) == nullptr && position_ <= settled_until_ + search_memory;
+  return without_terms_until_ <= settled_until && terms_at(without_terms_until_ - 1ns) == nullptr &&
+         position_ <= settled_until_ + search_memory;
 }
 
 const SearchTerms* ClusterSearch::terms_at(DetectorTime time) const {

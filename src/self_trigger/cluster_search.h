@@ -24,7 +24,7 @@ class ClusterSearch {
   Machine* collector_of(Peer peer);
 
   /// No further terms will come for a time before `settled_until`. False if they contradict how it has read
-  /// some time, as after a clock was set back. It is of no more use then.
+  /// some time, or may yet, as after a clock was set back. It is of no more use then.
   bool learn(const std::vector<SearchTerms>& terms, DetectorTime settled_until);
   /// Gives the clusters that have enough hits.
   Instant step(DetectorTime clock, OnCluster on_cluster);

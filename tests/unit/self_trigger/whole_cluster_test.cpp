@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/configuration.h"
+#include "self_trigger/cluster_search.h"
 #include "unit/self_trigger/cluster_checker.h"
 
 namespace pluck::sim {
@@ -334,6 +335,22 @@ TEST_P(SelfTrigger, NeedsNoRightClockOnItsHosts) {
     EXPECT_GT(checker_->decisions(burst_type).size(), dumps) << seconds(error);
   }
   expect_nothing_left_out();
+}
+
+/// A leader that still speaks format 5 tells of no search, though its log has one.
+TEST_P(SelfTrigger, GivesUpASearchThatHasPassedTimeWhichMayYetGetTerms) {
+  Trial& trial = begin();
+  SimWorld& world = trial.cluster.network.start(trial.cluster.network.add_client());
+  const DetectorTime now = period_begin(trial.loop.clock());
+  GapList gaps;
+  ClusterSearch search(world, trial.config, now - 3s, gaps);
+  ASSERT_TRUE(search.learn({}, now));
+  while (search.position() < now) {
+    search.step(now, [](const HitCluster& /*cluster*/, const SelfTriggerSettings& /*settings*/) {});
+  }
+  EXPECT_TRUE(search.learn({}, now));
+  EXPECT_FALSE(search.learn({}, now - 2s));
+  world.crash();
 }
 
 class SelfTriggerAtRandom : public SelfTrigger {};
