@@ -9,7 +9,7 @@ from harness.client import window
 from harness.copies import fill
 from harness.disks import stored_bytes
 from harness.releases import release, two_copies
-from harness.room import NOISY, kept_full, on_disks, send_noise
+from harness.room import NOISY, NOISY_LINKS, kept_full, on_disks, send_noise
 from harness.waiting import eventually
 
 MEGABYTES = 12
@@ -19,8 +19,7 @@ MEGABYTES = 12
 def test_accepted_triggers_are_saved_and_released_whatever_takes_the_free_room(
     configured, cleanup, keeps_filling
 ):
-    settings = {"links.source": "udp", "detector.hold_s": 3, "admission.dump_s": 0}
-    cluster, disks = on_disks(configured, cleanup, [{}] * 3, detector=NOISY, readouts=1, settings=settings)
+    cluster, disks = on_disks(configured, cleanup, [{}] * 3, detector=NOISY, readouts=1, settings=NOISY_LINKS)
     begin = send_noise(cluster, 500)
     resume = cluster.pause(*cluster.names("builder"))
     length = 10**6 // (2 * NOISY.channels) * NOISY.sample_period_ns

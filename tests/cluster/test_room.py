@@ -7,12 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from checker.detector import MS, Detector
+from checker.detector import MS
 from harness.client import decision, window
 from harness.disks import Disk
 from harness.heavy import HEAVY, play
 from harness.releases import Mounts, release, two_copies
-from harness.room import kept_full, on_disks, send_noise
+from harness.room import NOISY, NOISY_LINKS, kept_full, on_disks, send_noise
 from harness.waiting import eventually, now
 
 PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
@@ -20,14 +20,12 @@ PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
 
 def test_uneven_disks_accept_only_what_they_can_save(configured, cleanup):
     """The two small disks could take 52 MB with a copy of each pack on the large one. Records count twice."""
-    detector = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
     sizes = [{"megabytes": size} for size in (200, 32, 32)]
-    settings = {"links.source": "udp", "detector.hold_s": 3, "admission.dump_s": 0}
-    cluster, _ = on_disks(configured, cleanup, sizes, detector=detector, readouts=1, settings=settings)
+    cluster, _ = on_disks(configured, cleanup, sizes, detector=NOISY, readouts=1, settings=NOISY_LINKS)
     begin = send_noise(cluster, 1600)
     results = []
     for megabytes in (25, 10):
-        length = megabytes * 10**6 // (2 * detector.channels) * detector.sample_period_ns
+        length = megabytes * 10**6 // (2 * NOISY.channels) * NOISY.sample_period_ns
         (outcome,) = cluster.submit(window(f"{megabytes} MB", begin, begin + length), timeout=20)
         results.append(outcome.result)
     assert results == ["busy", "saved"]

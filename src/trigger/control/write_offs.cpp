@@ -119,9 +119,9 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
       (out_of_room_.end > now - longest_pause && out_of_room_.size() >= longest_shortage);
   // No write-off would free what a dump has set aside for the nodes that answer.
   const bool is_only_set_aside =
-      !state.dumps.open.empty() && context_.blobs.free_bytes() > least_free_bytes +
-                                                                     2 * state.last_record_bytes +
-                                                                     parts_.dumps.bytes_for_awaited();
+      !state.dumps.open.empty() &&
+      parts_.disks.free_if_set_aside(parts_.dumps.bytes_for_awaited(), now - longest_pause) >
+          least_free_bytes + 2 * state.last_record_bytes;
   // Nor what other programs have taken, or what is on the disks of nodes that are away.
   const bool lacks_room = !is_only_set_aside && archive_keeps_up && keeps_refusing &&
                           context_.blobs.free_bytes_if_emptied() > least_free_bytes;

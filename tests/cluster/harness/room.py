@@ -16,7 +16,9 @@ from .waiting import eventually, now
 MIB = 1 << 20
 # A second of all modules has 12.8 MB.
 DETECTOR = Detector(modules=8, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=4)
-NOISY = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
+# So slow that its buffer outlasts send_noise() on a busy machine.
+NOISY = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=400_000, buffer_s=200)
+NOISY_LINKS = {"links.source": "udp", "detector.hold_s": 60, "admission.dump_s": 0}
 
 
 def on_small_disks(configured, cleanup, *names):

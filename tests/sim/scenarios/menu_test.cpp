@@ -81,6 +81,24 @@ class Menus : public Scenario {
     carry_out(StartRun{run + 1});
     trial.run_for(3s);
   }
+  /// Its node is cut off before its window ends.
+  const Attempt& awaiting(Trial& trial, Decision early, Duration outage = 1h) {
+    early.t += 500ms;
+    const Attempt& promised = accepted(trial.submit(early));
+    trial.faults.isolate(trial.node(Role::readout, 0).id, outage);
+    return promised;
+  }
+  /// Returns how many were refused meanwhile.
+  int take_data_until_answered(Trial& trial, const std::string& type, const Attempt& promised,
+                               Duration window = length) {
+    constexpr int most_refused = 300;
+    int refused = 0;
+    while (promised.is_open() && refused < most_refused && trial.findings.all().empty()) {
+      trial.run_for(length);
+      refused += answered(trial.submit(typed(type, window))).refusal == RefusalReason::busy ? 1 : 0;
+    }
+    return refused;
+  }
   static Config prescaled(uint32_t factor) {
     Config config = small_config();
     config.prescales = {{"noisy", factor}};
@@ -299,16 +317,43 @@ TEST_P(Menus, ACommonRoomThatNobodyAsksForCostsNoPromisedSamples) {
   Config config = with_archive(tight_config(2), 10min);
   config.shares = {{"beam", 0.95}};
   Trial& trial = begin(config);
-  Decision early = typed("beam");
-  early.t += 500ms;
-  const Attempt& promised = accepted(trial.submit(early));
-  trial.faults.isolate(trial.node(Role::readout, 0).id, 40s);
+  const Attempt& promised = awaiting(trial, typed("beam"), 40s);
   trial.run_for(10s);
   EXPECT_EQ(answered(trial.submit(decision())).refusal, RefusalReason::busy);
   EXPECT_EQ(answered(promised, 60s).complete, true);
   config.shares.clear();
   trial.cluster.trigger_config = config;
   lose_trigger_nodes_and_etcd();
+}
+
+TEST_P(Menus, ACommonRoomThatEmptyDisksWouldLackCostsNoPromisedSamples) {
+  Config config = with_archive(tight_config(2), 10min);
+  config.shares = {{"beam", 0.95}};
+  Trial& trial = begin(config);
+  const Attempt& promised = awaiting(trial, typed("beam"), 40s);
+  EXPECT_GT(take_data_until_answered(trial, "noisy", promised, 10ms), 100);
+  EXPECT_EQ(promised.complete, true);
+  config.shares.clear();
+  trial.cluster.trigger_config = config;
+  lose_trigger_nodes_and_etcd();
+}
+
+TEST_P(Menus, ADeadHostDoesNotStopATypeWithAShareForGood) {
+  Config config = with_archive(tight_config(2), 10min);
+  config.shares = {{"beam", 0.2}, {"unused", 0.4}};
+  Trial& trial = begin(config);
+  const Attempt& promised = awaiting(trial, typed("beam"));
+  EXPECT_LT(take_data_until_answered(trial, "beam", promised), 100);
+  EXPECT_EQ(promised.complete, false);
+}
+
+TEST_P(Menus, AShortDumpThatAwaitsADeadHostDoesNotStopTriggersForGood) {
+  Config config = with_archive(tight_config(2), 10min);
+  config.expected_dump = 300s;
+  Trial& trial = begin(config);
+  const Attempt& promised = awaiting(trial, dump(1s));
+  EXPECT_LT(take_data_until_answered(trial, "noisy", promised), 100);
+  EXPECT_EQ(promised.complete, false);
 }
 
 TEST_P(Menus, VolumesAreCutBeforeTheCommonRoomIsFull) {

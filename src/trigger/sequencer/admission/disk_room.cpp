@@ -1,5 +1,7 @@
 #include "trigger/sequencer/admission/disk_room.h"
 
+#include <ranges>
+
 namespace pluck {
 namespace {
 
@@ -175,6 +177,51 @@ bool DiskRoom::refuses_all_that_come(uint32_t share) const {
          (asker.last_taken_bytes == 0 || !has_room_for(asker.last_taken_bytes, share));
 }
 
+bool DiskRoom::would_fit_if_emptied(uint32_t share) const {
+  return shares_.room_if_emptied(share) >
+         std::max(least_free_bytes, copies * askers_[share].refused_bytes.value_or(0));
+}
+
+bool DiskRoom::lacks_what_is_stored(uint32_t share) const {
+  return (refuses_all_that_come(share) || (is_full(share) && askers_[share].refusing_since != never)) &&
+         would_fit_if_emptied(share);
+}
+
+bool DiskRoom::keeps_refusing(Duration length) const {
+  return is_full_for_all() ||
+         std::ranges::any_of(std::views::iota(size_t{0}, askers_.size()), [&](size_t share) {
+           return lacks_what_is_stored(static_cast<uint32_t>(share)) &&
+                  askers_[share].refusing_since <= askers_[share].refused_at - length;
+         });
+}
+
+std::optional<Instant> DiskRoom::out_of_room_at() const {
+  if (is_full_for_all()) {
+    return context_.world.now();
+  }
+  std::optional<Instant> latest;
+  for (uint32_t share = 0; share < askers_.size(); ++share) {
+    if (lacks_what_is_stored(share)) {
+      latest = std::max(latest, std::optional(askers_[share].refused_at));
+    }
+  }
+  return latest;
+}
+
+uint64_t DiskRoom::free_if_set_aside(uint64_t bytes, Instant since) const {
+  std::optional<uint64_t> most;
+  for (uint32_t share = 0; share < askers_.size(); ++share) {
+    if ((askers_[share].refused_at > since && would_fit_if_emptied(share)) || lacks_what_is_stored(share)) {
+      most = std::max(most.value_or(0), shares_.room_of(share, free_beside(bytes)));
+    }
+  }
+  return most.value_or(free_beside(bytes));
+}
+
+uint64_t DiskRoom::free_beside(uint64_t for_dumps) const {
+  return std::min(beside_dump_, all_free_bytes_ - std::min(all_free_bytes_, for_dumps));
+}
+
 /// While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
 void DiskRoom::note_room() {
   if (context_.blobs.can_store(BlobKind::page)) {
@@ -193,7 +240,7 @@ void DiskRoom::note_room() {
 void DiskRoom::set_aside(uint64_t bytes) {
   for_dumps_ = bytes;
   allocated_for_dumps_ = std::min(allocated_for_dumps_, bytes);
-  free_bytes_ = std::min(beside_dump_, all_free_bytes_ - std::min(all_free_bytes_, bytes));
+  free_bytes_ = free_beside(bytes);
 }
 
 void DiskRoom::divide(DumpReserve reserve, uint64_t ordinary_bytes) {

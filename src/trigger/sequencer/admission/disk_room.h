@@ -71,18 +71,14 @@ class DiskRoom {
   bool refuses_all_that_come(uint32_t share) const;
   /// For a trigger that was refused since is_full().
   void note_refused(uint32_t share);
-  /// Whether it is full for all types, or has refused all that came for the common room over this long. One
-  /// refusal shows no such thing, and neither does a full common room that nobody asks for.
-  bool keeps_refusing(Duration length) const {
-    return is_full_for_all() ||
-           (lacks_common_room() && askers_[0].refusing_since <= askers_[0].refused_at - length);
-  }
-  /// When a trigger of share 0 was last refused, if none like those that were taken before would fit now.
-  std::optional<Instant> out_of_room_at() const {
-    return is_full_for_all()     ? context_.world.now()
-           : lacks_common_room() ? std::optional(askers_[0].refused_at)
-                                 : std::nullopt;
-  }
+  /// Whether it is full for all types, or has refused all that came of one share over this long. One refusal
+  /// shows no such thing, and neither does a full room that nobody asks for, or that no freeing would mend.
+  bool keeps_refusing(Duration length) const;
+  /// When such a trigger was last refused, if none like those that were taken before would fit now.
+  std::optional<Instant> out_of_room_at() const;
+  /// The most that such triggers as were refused since then would have, if the open dumps had set aside only
+  /// this much. If none was, that of all types together.
+  uint64_t free_if_set_aside(uint64_t bytes, Instant since) const;
   /// Whether a record that was refused still does not fit.
   bool refuses_large(uint32_t share) const { return askers_[share].refused_bytes || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.
@@ -115,9 +111,9 @@ class DiskRoom {
   /// False only if no share has it.
   bool may_have_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
   bool is_full_for_all() const { return !may_have_room_for(least_free_bytes / copies); }
-  bool lacks_common_room() const {
-    return refuses_all_that_come(0) || (is_full(0) && askers_[0].refusing_since != never);
-  }
+  bool would_fit_if_emptied(uint32_t share) const;
+  bool lacks_what_is_stored(uint32_t share) const;
+  uint64_t free_beside(uint64_t for_dumps) const;
   uint64_t allocated() const;
   bool is_allocated_for(uint64_t bytes);
   void note_room();

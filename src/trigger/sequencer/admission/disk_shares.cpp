@@ -109,4 +109,12 @@ uint64_t DiskShares::room_of(uint32_t share, uint64_t free) const {
                                static_cast<double>(all_kept_));
 }
 
+uint64_t DiskShares::room_if_emptied(uint32_t share) const {
+  double part = 1;
+  for (uint32_t other = 1; other < kept_.size() && is_on(); ++other) {
+    part -= other == share ? 0 : config_.shares[other - 1].share;
+  }
+  return static_cast<uint64_t>(std::max(part, 0.0) * static_cast<double>(capacity_));
+}
+
 }  // namespace pluck

@@ -31,6 +31,8 @@ class DiskShares {
   bool keeps_any() const { return all_kept_ > 0; }
   /// How much of the free room its triggers may take. That of share 0 is the least.
   uint64_t room_of(uint32_t share, uint64_t free) const;
+  /// The same, if all that is stored were freed.
+  uint64_t room_if_emptied(uint32_t share) const;
 
  private:
   bool is_on() const;
