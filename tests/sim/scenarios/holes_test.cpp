@@ -1,6 +1,7 @@
 // Pages and packs that have no copy left, and pages whose copies are only away.
 #include "sim/loss.h"
 #include "sim/scenarios/scenario.h"
+#include "trigger/model/key_index.h"
 
 namespace pluck::sim {
 namespace {
@@ -331,7 +332,7 @@ TEST_P(Scenario, AKeyIsKeptForAsLongAsASearchForItsRetryWaitsForAPage) {
   trial.run_for(500us);
   const Attempt& retry = trial.submit(old, 1);
   trial.faults.ambush(BlobFound::kind, [&](NodeId /*from*/, NodeId /*to*/) { set_read_errors(1); });
-  trial.run_for(3s);
+  trial.run_for(key_retention(config) + 2s);
   set_read_errors(0);
   EXPECT_EQ(answered(first).trigger, answered(retry).trigger);
 }
