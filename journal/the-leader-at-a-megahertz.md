@@ -49,6 +49,30 @@ Loops over each row's modules took about 10%, the splitting of fetches 3%, and f
 Single runs differ by a tenth, and a machine's earlier runs are its slower ones, so the last two gains are not certain.
 In `bench-sequencing --array --rate 1000000 --clients 256` on a loaded machine, which has neither rests nor huge pages, the sequencer went from 1,164 and 972 ns to 1,070 and 878.
 
+## All of it, in turn
+
+08ada396 and de89f03f, three runs of 10 s each, in turn on one new machine. The second also has cheaper data hosts and standbys, and all else that came between. Times are for each decision, refused ones included, and 08ada396 refused 33 to 45%.
+
+| Offered | Build | Saved, kHz | Refused, thousands | p99, ms | Holds | Sequencer, µs | It is busy, % | Shards, µs |
+|---|---|---|---|---|---|---|---|---|
+| 1 MHz, 4 clients | Before | 565, 621, 519 | 3,830, 3,283, 4,507 | 2,517, 2,433, 3,255 | No | 1.02, 1.03, 0.99 | 90, 92, 91 | 1.72, 1.95, 2.02 |
+| 1 MHz, 4 clients | After | 917, 996, 996 | 0 | 994, 167, 180 | No, yes, yes | 1.03, 0.94, 0.91 | 92, 93, 90 | 1.86, 1.69, 1.66 |
+| 800 kHz, 256 clients | After | 796, 797, 796 | 0 | 367, 267, 255 | No | 1.05, 1.01, 1.01 | 82, 79, 79 | 2.04, 2.00, 1.98 |
+
+**1 MHz holds from 4 clients in two runs of three, with no room to catch up.** In the first, the backlog grew from the sixth second on, before the sequencer.
+**From 256 clients it is missed, and so is 0.5 µs.** At 800 kHz one second of each run had a p99 over 250 ms, twice the first. We did not trace those, nor search for the rate that holds.
+Two earlier single runs of 1 MHz from 256 clients saved 885 and 796 kHz, under `perf`.
+One further run of 1 s at 900 kHz, with the generator on all cores, was verified: 900,043 records, with no fault.
+
+Where a trigger's time goes at 1 MHz, in the last run, in ms:
+
+| | Intake | Plan | Queue | Relay | Fetch | Store | Commit | In all |
+|---|---|---|---|---|---|---|---|---|
+| Median | 5 | 1 | 8 | 5 | 2 | 5 | 19 | 53 |
+| p99 | 67 | 3 | 19 | 25 | 25 | 46 | 42 | 180 |
+
+The stages leave out the wait for the rest of a fetch. The leader takes 3.7 cores, the standbys 1.8, the builders 5.0, the storage nodes 4.1 and the readout nodes 0.9.
+
 ## What lost
 
 Both are in [a patch](spare-batches-and-touching-ahead.patch). They were to take the 14% of malloc, and the page faults that are left. 1 MHz from 4 clients for 6 s, one run each:

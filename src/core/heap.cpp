@@ -124,8 +124,11 @@ void HeapGear::step() {
     if (std::exchange(steps_left_, time_to_calm / interval) == 0) {
       process_.shift(true);
     }
-  } else if (steps_left_ > 0 && --steps_left_ == 0) {
-    process_.shift(false);
+  } else if (steps_left_ > 0) {
+    --steps_left_;
+    if (steps_left_ == 0) {
+      process_.shift(false);
+    }
   }
 }
 
