@@ -75,8 +75,12 @@ void print_readable(const Livetime& livetime, Duration clock_offset) {
     }
   }
   print_prescales(livetime.prescales, clock_offset);
+  std::map<Duration, RangeSet<LinkId>> excluded;
   for (const auto& [link, length] : livetime.excluded_links) {
-    fmt::print("Link {} was excluded for {:.6f} s.\n", link, seconds(length));
+    excluded[length].add({link, link + 1});
+  }
+  for (const auto& [length, links] : excluded) {
+    fmt::print("Link {} was excluded for {:.6f} s.\n", list_ranges(links), seconds(length));
   }
 }
 

@@ -18,6 +18,7 @@
 #include "monitor/recording.h"
 #include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
+#include "output/idle_nodes.h"
 #include "output/json.h"
 #include "output/text.h"
 #include "output/type_report.h"
@@ -39,10 +40,7 @@ std::vector<std::string> names_of(const std::vector<NodeId>& nodes, const Config
 /// The nodes that the cluster does without: the spares and those of no installed module, or else the rest.
 std::vector<std::string> names_of_idle(const ClusterStatus& status, const Config& config, bool are_spare) {
   std::vector<NodeId> nodes = status.retired;
-  std::erase_if(nodes, [&](NodeId id) {
-    const Node& node = config.node(id);
-    return (node.is_spare || node.role == Role::readout || node.role == Role::finder) != are_spare;
-  });
+  std::erase_if(nodes, [&](NodeId id) { return is_called_spare(config.node(id)) != are_spare; });
   return names_of(nodes, config);
 }
 

@@ -7,6 +7,7 @@
 #include <limits>
 #include <ranges>
 
+#include "config/earlier_detector.h"
 #include "config/hit_settings.h"
 #include "config/limits.h"
 #include "config/parse.h"
@@ -329,6 +330,16 @@ std::optional<FormatVersion> format_in(std::string_view text) {
   Document document(text, {});
   const std::optional<FormatVersion> format = read_format(document.root().section("cluster"));
   return document.verdict() ? format : std::nullopt;
+}
+
+std::optional<uint32_t> links_per_module_in(std::string_view text) {
+  if (!check_nesting(text, {})) {
+    return std::nullopt;
+  }
+  Document document(text, {});
+  const uint32_t links =
+      document.root().section("detector").integer("links_per_module", {1, max_module_channels});
+  return document.verdict() ? std::optional(links) : std::nullopt;
 }
 
 std::optional<ModuleSet> uninstalled_in(std::string_view text, const Geometry& detector) {

@@ -114,6 +114,50 @@ Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus
   return {};
 }
 
+std::vector<const Node*> spares_in_service(const Config& config, const ClusterStatus& status) {
+  std::vector<const Node*> nodes;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (node.is_spare && !status.is_retired(node.id)) {
+      nodes.push_back(&node);
+    }
+  }
+  return nodes;
+}
+
+/// A start that is waiting tells nothing of the log, but for the nodes that it waits for. Never empty.
+Result<std::vector<const Node*>> awaited_spares(const Config& config, const ClusterStatus& status) {
+  if (!status.trigger || status.trigger->awaited.empty()) {
+    return failure("no trigger node says which spares are in service; see `pluck status`, and repeat this");
+  }
+  const std::span<const Node> storage = config.nodes_of(Role::storage);
+  std::vector<const Node*> nodes;
+  for (const StorageId node : status.trigger->awaited) {
+    if (node.value >= storage.size() || !storage[node.value].is_spare) {
+      return failure("the start waits for storage-{}, which is not spare; start or retire that first", node);
+    }
+    nodes.push_back(&storage[node.value]);
+  }
+  return nodes;
+}
+
+/// Copies lie on two nodes, so giving up two at once may give up records.
+Result<> check_one_is_out_at_most(std::span<const Node* const> nodes, const ClusterStatus& status) {
+  std::vector<std::string_view> absent;
+  for (const Node* node : nodes) {
+    if (is_absent(status, *node)) {
+      absent.push_back(node->name);
+    }
+  }
+  if (absent.size() > 1) {
+    return failure(
+        "{} have been in service and are out, so they may have both copies of some records. Run `pluck up "
+        "--detach` on their hosts, and repeat this to drain them. If they are gone for good, retire each by "
+        "its name",
+        some_of(absent, max_named));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> retire_node(const Config& config, const Node& node) {
@@ -138,32 +182,20 @@ Result<> reinstate_node(const Config& config, const Node& node) {
 }
 
 Result<std::vector<std::string>> retire_spares(const Config& config) {
-  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
-  PLUCK_TRY(status);
-  std::vector<const Node*> due;
-  for (const Node& node : config.nodes_of(Role::storage)) {
-    if (node.is_spare && !status->is_retired(node.id)) {
-      due.push_back(&node);
-    }
-  }
-  // Copies lie on two nodes, so giving up two at once may give up records.
-  std::vector<std::string_view> absent;
-  for (const Node* node : due) {
-    if (is_absent(*status, *node)) {
-      absent.push_back(node->name);
-    }
-  }
-  if (absent.size() > 1) {
-    return failure(
-        "{} have been in service and are out, so they may have both copies of some records. Run `pluck up "
-        "--detach` on their hosts, and "
-        "repeat this to drain them. If they are gone for good, retire each by its name",
-        some_of(absent, max_named));
-  }
   std::vector<std::string> names;
-  for (const Node* node : due) {
-    PLUCK_TRY(retire_node(config, *node));
-    names.push_back(node->name);
+  // Those that run are known to be in service only once a start has gone on without the one that is out.
+  for (bool has_seen_log = false; !has_seen_log;) {
+    const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+    PLUCK_TRY(status);
+    has_seen_log = log_state(*status) != nullptr;
+    const Result<std::vector<const Node*>> due =
+        has_seen_log ? spares_in_service(config, *status) : awaited_spares(config, *status);
+    PLUCK_TRY(due);
+    PLUCK_TRY(check_one_is_out_at_most(*due, *status));
+    for (const Node* node : *due) {
+      PLUCK_TRY(retire_node(config, *node));
+      names.push_back(node->name);
+    }
   }
   return names;
 }

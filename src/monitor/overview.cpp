@@ -9,6 +9,7 @@
 #include "monitor/recording.h"
 #include "monitor/self_trigger_state.h"
 #include "output/dump_report.h"
+#include "output/idle_nodes.h"
 #include "output/json.h"
 #include "output/type_report.h"
 
@@ -121,7 +122,7 @@ Json modules_json(const ClusterStatus& status, const Activity& recent, const Geo
 std::string_view node_state(const ClusterStatus& status, const Node& node) {
   const std::optional<Report>& report = status.reports.at(node.id.value);
   if (status.is_retired(node.id)) {
-    return "retired";
+    return is_called_spare(node) ? "spare" : "retired";
   }
   if (!report) {
     return "silent";

@@ -1,5 +1,6 @@
 """Spare hosts come and go, and modules are installed, within a run (C7, C8)."""
 
+import dataclasses
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,7 +8,7 @@ from checker.detector import SECOND, Detector
 from harness import processes
 from harness.client import decision
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now
+from harness.waiting import PATIENCE_S, eventually, now
 
 DETECTOR = Detector(modules=4, links_per_module=2, sample_period_ns=100_000, buffer_s=60)
 LATE = ["readout-1", "builder-3", "storage-3"]
@@ -88,3 +89,37 @@ def test_a_supervisor_starts_and_ends_its_spares_and_the_log_has_the_last_word(c
     eventually(lambda: running(cluster) == {"link-1"}, "the end of the spares")
     assert modules_of_all(cluster) == [0, 1]
     assert "No spare" in cluster.pluck("retire", "--spare", "--yes").stdout
+
+
+def test_the_installed_modules_stay_whole_when_each_gets_more_links(configured):
+    cluster = configured(
+        detector=DETECTOR, settings={"admission.max_wait_s": 20, "detector.installed": "0-1"}
+    )
+    cluster.up()
+    cluster.down()
+    cluster.reconfigure(detector=dataclasses.replace(DETECTOR, links_per_module=4))
+    cluster.up()
+    cluster.start_run()
+    assert modules_of_all(cluster) == [0, 1]
+    cluster.stop_run()
+    assert cluster.pluck("livetime", "--run", 1).stdout.splitlines()[-1].startswith("Link 8-15 was excluded")
+
+
+def test_retire_spare_frees_a_start_that_waits_and_names_no_idle_spare(configured):
+    hosts = {**THREE_SERVERS, "gone": ["storage-3"], "idle": ["storage-4", "storage-5"]}
+    cluster = configured(hosts=hosts, detector=DETECTOR, settings={"cluster.spare": ["idle"]})
+    up(cluster, *THREE_SERVERS, "gone")
+    cluster.wait_until_healthy()
+    with ThreadPoolExecutor(5) as pool:
+        list(pool.map(lambda host: cluster.pluck("down", "--host", host), [*THREE_SERVERS, "gone"]))
+
+    cluster.reconfigure(settings={"cluster.spare": ["idle", "gone"]})
+    starts = [cluster.spawn("up", "--detach", "--host", host) for host in THREE_SERVERS]
+    eventually(lambda: "waiting for storage-3\n" in cluster.pluck("status", expect=None).stdout, "the wait")
+    eventually(
+        lambda: cluster.pluck("retire", "--spare", "--yes", expect=None).returncode == 0, "the retirement"
+    )
+    for start in starts:
+        start.wait(PATIENCE_S)
+    cluster.wait_until_healthy()
+    assert cluster.status()["spare"] == ["storage-3", "storage-4", "storage-5"]

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/earlier_detector.h"
 #include "config/parse.h"
 #include "log/installed.h"
 
@@ -59,6 +60,13 @@ void ConfigurationLog::take_installed(const Ledger& ledger) {
   const bool is_other_detector =
       ledger.settings.detector.modules > 0 && ledger.settings.detector != own_.detector;
   if (state.version >= format_with_installed && (is_at_rest || is_other_detector)) {
+    // Their links were excluded under the numbers that they had then.
+    Geometry earlier = own_.detector;
+    if (ledger.configured) {
+      earlier.links_per_module =
+          links_per_module_in(ledger.configured->source.text).value_or(earlier.links_per_module);
+    }
+    set_uninstalled(log_.change_state(), earlier, {});
     set_uninstalled(log_.change_state(), own_.detector, uninstalled);
   } else if (!(uninstalled - state.uninstalled).empty()) {
     spdlog::warn("no module is taken out of detector.installed, since that needs format 6 and no open run");
