@@ -1,5 +1,6 @@
 """The package's service cannot write beside its file, and must not leave the records behind for that."""
 
+import fcntl
 import os
 
 import pytest
@@ -13,6 +14,8 @@ PACKAGED_DIR = "/var/lib/pluck"
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 @pytest.mark.parametrize("is_protected", [False, True])
 def test_up_refuses_to_leave_the_packages_folder_behind(configured, cleanup, is_protected):
+    # Two clusters of one folder's name cannot run on one machine, so the cases take turns.
+    fcntl.flock(cleanup.enter_context(open(__file__)), fcntl.LOCK_EX)
     keep_mounts_private()
     cluster = configured(**SMALL, settings={"cluster.dir": PACKAGED_DIR})
     editable, etc, lib = (cluster.root / name for name in ("editable", "etc", "lib"))
