@@ -414,6 +414,22 @@ TEST_P(AbsentReadouts, AreWrittenOffSoonAfterTheirLogBeginsToCostOtherTriggers) 
   EXPECT_LE(seconds_with_refusals, 15);
 }
 
+/// As many of them are refused while all nodes answer.
+TEST_P(AbsentReadouts, AreNotWrittenOffForLargeTriggersThatKeepEachOtherOut) {
+  Config config = with_archive(tight_config(2), 10min);
+  config.hold = 6s;
+  Trial& trial = begin(config);
+  const Attempt& promised = promise(trial);
+  cut_off(trial);
+  std::vector<const Attempt*> large;
+  while (large.size() < 100) {
+    large.push_back(&trial.submit(decision(AllModules{}, 500ms, 2s)));
+    trial.run_for(200ms);
+  }
+  EXPECT_GT(std::ranges::count(large, RefusalReason::busy, &Attempt::refusal), 50);
+  expect_complete_once_it_is_back(trial, promised);
+}
+
 TEST_P(AbsentReadouts, KeepWhatAPausedLinkHasCaughtUpOnInTheirAbsence) {
   Config config = small_config();
   config.buffer = 6s;

@@ -136,6 +136,17 @@ TEST_F(BesideADeadNode, AnEarlierRepairSaysNothingOfWhatItHasTakenSince) {
   EXPECT_FALSE(answers_for_it_after_a_restart(0));
 }
 
+TEST_F(BesideADeadNode, ADiskFromBeforeTheRepairShowsAsSingleCopiesUntilItIsRefilled) {
+  storage_.put_many(20);
+  const SimDisk::Files earlier = storage_.disks[0].files;
+  lose_it();
+  await_repair();
+  storage_.restart(0, [&](SimDisk& disk) { disk.roll_back(earlier); });
+  ASSERT_FALSE(storage_.all_on_two_disks(3));
+  wait_for_first_count(storage_, 0);
+  expect_repaired(storage_, 60s, 3);
+}
+
 TEST(Repair, RefillsAWipedNodeAndNeverShowsAStaleZero) {
   SimulatedStorage storage;
   storage.put_many(3000, 50);
