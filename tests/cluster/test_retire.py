@@ -108,6 +108,7 @@ def test_retiring_takes_confirmation_and_a_fitting_node(cluster):
 
 
 def test_one_command_that_the_alarm_names_retires_a_dead_control_host(running):
+    """The alarm comes after 30 s, until which the cluster counts as starting."""
     cluster = running(hosts=striped_hosts(2))
     fill(cluster)
     cluster.down()

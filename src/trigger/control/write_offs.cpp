@@ -114,9 +114,12 @@ std::optional<std::string_view> WriteOffs::shortage(Instant now) {
       context_.config.archive.is_on() && std::ranges::all_of(closed_at_, [now](const auto& entry) {
         return entry.second > now - longest_pause;
       });
+  // If less is stored than is free, other unsaved triggers take the room by turns. No write-off ends that.
+  const bool is_mostly_stored =
+      context_.blobs.free_bytes_if_emptied() > context_.blobs.free_bytes() + parts_.disks.common_bytes();
   const bool keeps_refusing =
       parts_.disks.keeps_refusing(longest_shortage) ||
-      (out_of_room_.end > now - longest_pause && out_of_room_.size() >= longest_shortage);
+      (is_mostly_stored && out_of_room_.end > now - longest_pause && out_of_room_.size() >= longest_shortage);
   // No write-off would free what a dump has set aside for the nodes that answer.
   const bool is_only_set_aside =
       !state.dumps.open.empty() &&
