@@ -1,6 +1,6 @@
 # A shared detector was slowed for two of its tests
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, reading the changed tests. It was not run.
 
@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** The tests' own. [Bug 1832](1832-noise-is-sent-for-longer-than-the-buffer.md) made `NOISY` 20 times slower, and `harness/fillers.py` and `test_reserved_blocks.py` import it too.
 
-**Fix.** Give those two the former detector, of 20 µs and 10 s.
+**Fix.** Those two have the former detector, of 20 µs and 10 s.

@@ -4,8 +4,7 @@ import time
 
 import pytest
 
-from harness.fillers import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
-from harness.room import NOISY
+from harness.fillers import MEGABYTES, NOISY, ROOTS_RESERVE, fill_under_accepted_triggers
 
 NO_FALLOCATE = ["-m", "0", "-O", "^extent,^64bit"], 160  # It is really written.
 

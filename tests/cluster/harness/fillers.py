@@ -11,11 +11,11 @@ from checker.detector import SECOND, Detector
 
 from .client import decision, window
 from .disks import Disk, ImageDisk, keep_mounts_private
-from .room import NOISY
 from .users import NOBODY, run_as_nobody
 from .waiting import now
 
 DETECTOR = Detector(modules=25, links_per_module=1, channels=16, buffer_s=6)
+NOISY = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
 RECORDS, RECORD_BYTES = 24, 8_000_000
 MEGABYTES = 20
 ROOTS_RESERVE = ["-m", "5"], 2048
