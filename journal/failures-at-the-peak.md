@@ -35,7 +35,36 @@ The plan was only to judge before planning. Reading the code showed a second que
 
 A trigger that lacked only a silent node also went on counting against the windows of all its other nodes.
 
-That trial still refuses 116,000 triggers, which it does not sort by whether they need the rack. **No waits were measured on a quiet machine.** `bench/peak-faults.py` plays the cases.
+That trial still refuses 116,000 triggers, which it does not sort by whether they need the rack.
+
+## On a quiet machine
+
+`bench/peak-faults.py PLUCK --rate RATE --clients 16 --outage S --control-cores 0-9 --data-cores 10-31` ran c728da63 on a quiet virtual machine of 32 cores (AMD EPYC), with the data in memory. It is an emulation, and no samples were verified.
+The targets are for 500 kHz, which is half of the rate that holds. Figures with commas between are repeated runs. All are of triggers that need no lost host. No run had a failed check, such as a decision with no answer or an incomplete record with no excuse.
+
+| Beside | The leader | Target, s | 500 kHz: longest wait, s | Refused, thousands | 200 kHz: longest wait, s |
+|---|---|---|---|---|---|
+| Nothing | Its process dies | 0.4 | 0.45, 0.31 | None | 0.23, 0.21 |
+| | Its host freezes | 1 | 1.39, 1.05 | None | 1.08, 1.31 |
+| | Hands over | 0.15 | 0.24, 0.37 | None | 0.13, 0.11 |
+| A host that froze 3 s before | Its process dies | 1.5 | 5.3\*, 3.5\* | 355, 326 | 3.5, 2.4 |
+| | Its host freezes | 1.5 | 5.5\*, 3.5\* | 379, 236 | 3.6, 3.2 |
+| | Hands over | 1.5 | 4.4\*, 4.5\* | 244, 250 | 2.3, 2.7 |
+| Decisions that are 3 s early | Its process dies | 1.5 | 2.9, 2.6\* | 620, 878 | 1.0\*, 0.5 |
+| | Its host freezes | 1.5 | 3.9\*, 3.6\* | 551, 579 | 1.2, 1.6 |
+| | Hands over | 1.5 | 3.2, 2.3 | 383, 1,432 | 0.6, 0.7 |
+
+A star marks a run whose generator was late. At 200 kHz nothing was refused. At 500 kHz another 0.6 to 1.1 million that needed the frozen host were. The reasons were printed only in the second run, where all were `busy`.
+
+| Frozen | Rate, outage | Worst p99 of a second, from the third, ms | Seconds over 250 ms | Refused, millions | Those that needed it, millions |
+|---|---|---|---|---|---|
+| A host | 500 kHz, 45 s | 2,382, 2,315 | 44, 34 | 4.8, 4.5 | 12.0, 10.8 |
+| A rack | 500 kHz, 45 s | 2,399, 2,517 | 33, 41 | 4.5, 4.7 | 11.8, 12.4 |
+| A host | 200 kHz, 60 s | 1,577, at 14 s | 13 | None | 0.29 |
+| A rack | 200 kHz, 60 s | 705, at 16 s | 11 | None | 0.45 |
+
+**So at 500 kHz the targets are missed,** but for the death of the process in one run of two. While one host is frozen, most decisions are refused.
+Even at 200 kHz, a takeover beside a frozen host takes over 2 s, so judging before planning did not bring it to 1.5. No profile was taken, and what is in the way is not known.
 
 ## The constants that 1 MHz or a month reaches
 

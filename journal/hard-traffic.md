@@ -7,7 +7,7 @@ Only a program outside the project could play them, and nobody knew which were s
 
 `pluck bench` now plays them all, and `bench/hard-traffic.py` gives a verdict for each. A replay needs no talk between clients: the decisions that are sent twice are a slice of their own, which both clients generate from the seed.
 
-**All figures here are from a machine with a load of 100 to 250 on 32 cores.** So they are processor times, at rates that fit, and say nothing of whether the full rates hold. "Five hosts" is 100 modules on five loopback hosts and four cores. A sixth of a rate gives each of them the load that it has among 30.
+**Except [at the end](#on-a-quiet-machine), all figures here are from a machine with a load of 100 to 250 on 32 cores.** So they are processor times, at rates that fit, and say nothing of whether the full rates hold. "Five hosts" is 100 modules on five loopback hosts and four cores. A sixth of a rate gives each of them the load that it has among 30.
 
 ## What each case was, and what was done
 
@@ -77,13 +77,41 @@ A late decision that waited 2 s in the leader's queue had left the buffer by the
 
 On five hosts at 8% of the rates, all twelve cases held, and eleven passed at the peak. `late` was not normal 2 s after it, with a generator that was late. Only two of the peaks were high enough for refusals.
 
-On 30 hosts at half of the rates, the leader's first thread got a fifth of a core, and none of five cases recovered, plain traffic among them. With 400 hits the generator itself was late, and waits reached 10 s. **That may be a cliff,** and needs a quiet machine.
+On 30 hosts at half of the rates, the leader's first thread got a fifth of a core, and none of five cases recovered, plain traffic among them. With 400 hits the generator itself was late, and waits reached 10 s. That looked like a cliff.
 
 It was then played twice on four busy cores, at 20 and 40 kHz with a peak of five times that. Waits reached 12.4 and 8.0 s, but the generator sent up to 8.7 and 5.8 s late, and no decision spent over 2.8 s in the leader's intake.
 In the first run the Throttle was traced. It gave each session a credit once its queue was 2 s old or crowded its porter, as it should. The leader was also replaced once. In the second, the clients' 256 MiB of open decisions were full, which held the generator back for 5.4 s.
-A porter decodes all hits even of a decision that is then refused as late, so a queue that has formed goes slowly. Whether that matters with cores to spare is still unknown.
+A porter decodes all hits even of a decision that is then refused as late, so a queue that has formed goes slowly.
+
+## On a quiet machine
+
+`bench/hard-traffic.py PLUCK` ran c728da63 twice, on quiet virtual machines of 32 cores (AMD EPYC), unverified. Their processors waited 43 and 23 s in all for their host's, in runs of 204 and 187 s. Each cell has both runs, and bold marks a miss.
+
+| Case | kHz | p99 at that rate, ms | At five times: saved, kHz | `busy`, % | Normal after, s |
+|---|---|---|---|---|---|
+| `plain` | 200 | 60, 54 | 772, 989 | 0, 0 | 1, 0 |
+| `windows` | 200 | 50, 48 | 747, 794 | 0, 0 | 1, 1 |
+| `long_windows` | 200 | 118, 175 | 43\*, 39 | 77, 76 | 1, 1 |
+| `retries` | 320 | 45, 59 | 930, 862 | 10, 19 | **Over 2**, 2 |
+| `replays` | 100 | 37, **266** | 850, 698\* | 0, 0 | 0, 2 |
+| `hits` | 100 | **566, 2,215**\*; 63,000 refused in the second | 41\*, 42\* | 78, 79 | **Over 2, over 2** |
+| `all_modules` | 100 | 51, 70 | 363, 294 | 0, 0 | **Over 2, over 2** |
+| `late` | 150 | 92, 71 | 177, 178 | 64, 64 | 1, 1 |
+| `late_recovery` | 250 | **2,064, 2,038**; 595,000 and 578,000 refused | 154\*, 147\* | 73, 73 | **Over 2, over 2** |
+| `bursts` | 200 | 43, 53 | 961\*, 914\* | 0, 0 | 0, 1 |
+| `one_sender` | 200 | 44, 42 | 624, 635 | 0, 0 | **Over 2, over 2** |
+| `laggards` | 200 | 110, 42 | 572, 591 | 0, 0 | **Over 2**, 2 |
+
+A star marks a trial whose generator was late. A trial ends 3 s after its peak, so it does not show how long "over 2" lasts. At the peaks every refusal was `busy`, and no trial had a failed check.
+
+**The target is missed.** Five cases passed both parts in both runs.
+
+- **400 hits are still a cliff.** A decision takes the porters 15 to 17 µs and the sequencer 5 to 6, against 3 and 2 for plain traffic. At the peak it saves less than half of its own rate.
+- **Late decisions do not hold at 250 kHz.** The sequencer takes 3.9 µs for each, which is a whole core.
+- **Long windows collapse during the peak,** to a fifth of their own rate, though they pass.
 
 ## Wrong guesses
 
+- **That 400 hits were no cliff at their own rate.** The busy machine could only play a part of that rate.
 - **That `windows` was still a cliff at 21 ms.** Windows with little company had already stopped sharing.
 - **That how many claims are put off was the main cost of late decisions.** Inserting ranges was the largest item in the profile.

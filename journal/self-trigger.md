@@ -67,7 +67,19 @@ Finders run in the idle class, and on that machine got next to nothing: the live
 | Every hit clustered, three times | 12.2; 12.4; 12.2 | 0.57; 0.51; 0.68 | 100%; 62%; 100% | |
 
 A self-trigger thus takes about 35 ns for a hit that it drops, and 40 to 55 for one that it clusters, so one core has room for nearly twice the target.
-The 100 ms were **not shown** at that rate. In the third run the finders' own lag was 0.7 to 1.3 s, which is nearly all of the delay. Each took 0.66 cores on an overloaded machine. It needs a quiet one.
+That machine did not show the 100 ms at that rate. In the third run the finders' own lag was 0.7 to 1.3 s, which is nearly all of the delay. Each took 0.66 cores on an overloaded machine.
+
+### On a quiet machine
+
+The same script ran c728da63 twice, on quiet virtual machines of 32 cores (AMD EPYC), with the finders at their usual priority. The live time was 100% in every trial.
+
+| Trial | Million hits a second | Cores of a self-trigger | Of a finder | From pulse to decision, ms: p50, p99 | To its saved record |
+|---|---|---|---|---|---|
+| Tracks, chosen by charge | 12.3; 12.3 | 0.48; 0.51 | 0.74; 0.78 | 21, 29; 22, 30 | 28, 42; 28, 41 |
+| Every hit clustered | 12.2; 12.3 | 0.75; 0.75 | 0.73; 0.76 | | |
+
+**So the rate and the 100 ms are met.** A hit that is clustered takes 61 ns there, so one core has room for about 16 million a second.
+In the three files it found 99.39, 99.01 and 99.01% of the pulses, and then 99.39, 99.06 and 98.97%, which is one pulse short. False clusters were 2.9, 19 and 5.4%, and then 2.9, 19 and 5.5%.
 
 ## Tests
 
