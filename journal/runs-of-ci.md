@@ -13,5 +13,6 @@ One row for each full `.ci/run`, whether it passed or not. Runs of single stages
 | 52bd6bca | Warm | 29 | The thread sanitizer's stage | A finder never joined a thread that had finished |
 | 049bdfec | Partly warm | 43 | 1 of 1,457 cluster tests | [The slowest hosts were not named](bugs/1690-the-slowest-hosts-were-not-named.md) |
 | 8b878308 | Partly warm | Stopped after 4, as the cluster tests began | None so far | [A reader found that some must fail](bugs/1860-a-shared-detector-was-slowed-for-two-of-its-tests.md) |
+| 6135642d | Half of the sanitizers' builds cold | 42 | None | |
 
 Before this count began, CI had refused four of the last five submissions.
